@@ -1,23 +1,32 @@
 package io.tierstream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.client.Event;
 import io.tierstream.client.GroupOptions;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.group.GroupMember;
 import io.tierstream.client.group.GroupOperations;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A caught-up, key-filtered position in a removed segment should continue after a restore or a fault of the object store. */
 class UnusableAncestorEndsTest {
@@ -71,6 +80,40 @@ class UnusableAncestorEndsTest {
         assertThat(readFromCut()).hasSize(1);
     }
 
+    /** After the shorter delay the client has the previous ends. After the longer one it repeats its request, and finds none. */
+    @ParameterizedTest
+    @CsvSource({"false, 2900", "true, 2900", "false, 8000", "true, 8000"})
+    void positionContinuesIfTheStartPassesAMarkWhileItOpens(boolean usesGroup, long delayMillis) {
+        expireAnotherKeyRange();
+        createLineageMarks();
+        appendEvent("z");
+        flushStream();
+        CompletableFuture<?> truncation = truncateDuringNextEndsRead(delayMillis);
+
+        assertThat(usesGroup ? pollGroup() : readFromCut()).isEmpty();
+
+        assertThat(truncation).isCompleted();
+        appendEvent("a");
+        assertThat(usesGroup ? pollGroup() : readFromCut()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void positionExpiresIfAnUnreadEventExpiresWhileItOpens(boolean usesGroup) {
+        expireAnotherKeyRange();
+        appendEvent("a");
+        createLineageMarks();
+        appendEvent("z");
+        flushStream();
+        CompletableFuture<?> truncation = truncateDuringNextEndsRead(2900);
+
+        assertThatThrownBy(usesGroup ? this::pollGroup : this::readFromCut)
+                .satisfies(error ->
+                        assertThat(Failures.unwrapError(error).getCode()).isEqualTo(ErrorCode.DATA_EXPIRED));
+
+        assertThat(truncation).isCompleted();
+    }
+
     /** The control of the expected failures. */
     @Test
     void cutAndGroupContinueAfterTwoTruncations() {
@@ -84,16 +127,34 @@ class UnusableAncestorEndsTest {
 
     /** Removes the segment of key "a", which has no unread event. */
     private void expireAnotherKeyRange() {
+        createLineageMarks();
+        appendEvent("z");
+        flushStream();
+        scenario.truncateStream(STREAM_NAME);
+        scenario.world.runFor(Duration.ofSeconds(10));
+    }
+
+    /** Starts a truncation at the next read of the ends, and delays the reply to that read by {@code delayMillis}. */
+    private CompletableFuture<?> truncateDuringNextEndsRead(long delayMillis) {
+        var readStarted = new CompletableFuture<Void>();
+        scenario.getCluster()
+                .getObjectStore()
+                .setReadDelay(key -> key.contains("/ends-") && readStarted.complete(null)
+                        ? TimeUnit.MILLISECONDS.toNanos(delayMillis)
+                        : 0);
+        ClusterClient client = scenario.getClient();
+        var request =
+                new TruncateStream(STREAM_NAME, cut.streamId(), client.getLoop().getWallTimeMicros());
+        return readStarted.thenComposeAsync(_ -> client.callController(request, Success.class), client.getLoop());
+    }
+
+    private void createLineageMarks() {
         List<Bytes> boundaries = List.of(Bytes.ofUtf8("am"));
         for (int count = 0; count < LineageMark.INTERVAL_EPOCHS; count++) {
             scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, boundaries, List.of()));
             scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, List.of(), boundaries));
             scenario.world.runFor(Duration.ofMillis(500));
         }
-        appendEvent("z");
-        flushStream();
-        scenario.truncateStream(STREAM_NAME);
-        scenario.world.runFor(Duration.ofSeconds(10));
     }
 
     private void appendEvent(String key) {

@@ -79,20 +79,30 @@ record StreamGroups(ClusterClient cluster, Layout initialLayout) {
 
     /** Moves a group with the keys of {@code filter} past the removed segments that had no unread event in their range. */
     CompletableFuture<Void> skipCaughtUpSegments(String groupName, EventFilter filter) {
+        return skipCaughtUpSegments(groupName, filter, initialLayout, CutVerifier.MAX_START_RETRY_COUNT);
+    }
+
+    /** Repeats with a later start if that has passed a mark, since the ends or the segments of {@code layout} are then deleted. */
+    private CompletableFuture<Void> skipCaughtUpSegments(
+            String groupName, EventFilter filter, Layout layout, int retryCount) {
         KeyRange range = filter.getRoutingRange();
-        if (initialLayout.startTimeMicros() == Long.MIN_VALUE) {
+        if (layout.startTimeMicros() == Long.MIN_VALUE) {
             return CompletableFuture.completedFuture(null);
         }
-        var start = new SegmentFrontier(KeyRange.ALL, initialLayout.segments());
+        var start = new SegmentFrontier(KeyRange.ALL, layout.segments());
         return fetchSnapshot(groupName).thenCompose(group -> {
             if (group.segments().stream()
                     .map(state -> state.position().segment())
                     .noneMatch(segment -> segment.range().overlaps(range) && start.hasFinished(segment))) {
                 return CompletableFuture.completedFuture(null);
             }
-            return CutVerifier.fetchAncestorEnds(cluster, initialLayout, range)
+            return CutVerifier.fetchAncestorEnds(cluster, layout, range)
                     .thenCompose(ends -> sendCommand(new SkipCaughtUpSegments(
-                            createKey(groupName), filter.createGroupFilter(), initialLayout.segments(), range, ends)));
+                            createKey(groupName), filter.createGroupFilter(), layout.segments(), range, ends)))
+                    .thenCompose(ignored -> cluster.fetchLayout(getStream(), true))
+                    .thenCompose(later -> retryCount > 0 && CutVerifier.hasPassedMark(layout, later)
+                            ? skipCaughtUpSegments(groupName, filter, later, retryCount - 1)
+                            : CompletableFuture.completedFuture(null));
         });
     }
 

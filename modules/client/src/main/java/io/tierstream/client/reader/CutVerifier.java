@@ -28,9 +28,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Checks a cut that an application has supplied against the stream. */
 public final class CutVerifier {
+    /** Limits the delay of {@code DATA_EXPIRED} while the start passes a mark during every attempt to move a position. */
+    public static final int MAX_START_RETRY_COUNT = 8;
+
     /** Limits the delay of {@code DATA_EXPIRED} for a position of all keys while the object store does not answer. */
     private static final long UNFILTERED_ENDS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -85,9 +90,7 @@ public final class CutVerifier {
      */
     public static CompletableFuture<AncestorEnds> fetchAncestorEnds(
             ClusterClient cluster, Layout start, KeyRange selectedRange) {
-        var request = new FindAncestorEnds(
-                start.stream().streamId(),
-                new LineageMark(start.startTimeMicros(), start.segments()).getSegmentIdLimit());
+        var request = new FindAncestorEnds(start.stream().streamId(), getSegmentIdLimit(start));
         CompletableFuture<AncestorEnds> ends = cluster.callContainer(
                         start.homeContainerId(), request, FoundAncestorEnds.class)
                 .thenApply(FoundAncestorEnds::ends);
@@ -114,9 +117,10 @@ public final class CutVerifier {
         if (error.getCode() != ErrorCode.DATA_EXPIRED) {
             throw error;
         }
-        return cluster.fetchCurrentLayout(stream.name(), true)
-                .thenCompose(start -> fetchAncestorEnds(
-                                cluster, StreamStarts.checkSameStream(stream, start), selectedRange)
+        Supplier<CompletableFuture<Layout>> startFetcher = () -> cluster.fetchCurrentLayout(stream.name(), true)
+                .thenApply(start -> StreamStarts.checkSameStream(stream, start));
+        Function<Layout, CompletableFuture<GroupStart.Cut>> attempt =
+                start -> fetchAncestorEnds(cluster, start, selectedRange)
                         .thenApply(ends -> skipAncestors(
                                 cut,
                                 new LineageMark(start.startTimeMicros(), start.segments()),
@@ -127,8 +131,39 @@ public final class CutVerifier {
                                 }))
                         .thenCompose(advanced -> selectedRange.equals(KeyRange.ALL)
                                 ? checkUnreadEvents(cluster, advanced, start.startTimeMicros(), error)
-                                : CompletableFuture.completedFuture(advanced)))
-                .thenCompose(advanced -> checkPositions(cluster, stream, advanced, range));
+                                : CompletableFuture.completedFuture(advanced))
+                        .thenCompose(advanced -> checkPositions(cluster, stream, advanced, range));
+        return startFetcher
+                .get()
+                .thenCompose(start -> retryWithLaterStart(start, startFetcher, attempt, MAX_START_RETRY_COUNT));
+    }
+
+    /** Returns whether {@code later} has passed a mark since {@code start}, which deletes the ends and the segments of {@code start}. */
+    public static boolean hasPassedMark(Layout start, Layout later) {
+        return getSegmentIdLimit(later) > getSegmentIdLimit(start);
+    }
+
+    private static long getSegmentIdLimit(Layout start) {
+        return new LineageMark(start.startTimeMicros(), start.segments()).getSegmentIdLimit();
+    }
+
+    /** Runs {@code attempt} with {@code start}, and again after {@code DATA_EXPIRED} if the start has meanwhile passed a mark. */
+    private static CompletableFuture<GroupStart.Cut> retryWithLaterStart(
+            Layout start,
+            Supplier<CompletableFuture<Layout>> startFetcher,
+            Function<Layout, CompletableFuture<GroupStart.Cut>> attempt,
+            int retryCount) {
+        return attempt.apply(start).exceptionallyCompose(failure -> {
+            TierstreamException error = Failures.unwrapError(failure);
+            if (error.getCode() != ErrorCode.DATA_EXPIRED || retryCount == 0) {
+                throw error;
+            }
+            return startFetcher
+                    .get()
+                    .thenCompose(later -> hasPassedMark(start, later)
+                            ? retryWithLaterStart(later, startFetcher, attempt, retryCount - 1)
+                            : CompletableFuture.failedFuture(error));
+        });
     }
 
     /**
