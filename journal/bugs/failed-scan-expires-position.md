@@ -24,3 +24,4 @@ It reads again after the start has passed the copy's mark.
 
 **Cost.** The index entries and marks of the kept segments stay until a later event expires with a successful scan, as they do after an outage of the object store.
 While the fault lasts, each step that expires an event scans up to the failing request, and waits for its timeout. Retention runs one step at a time for each limit of a stream.
+A key-filtered position that needs the delayed ends gets `TIMEOUT` meanwhile, instead of `DATA_EXPIRED`.

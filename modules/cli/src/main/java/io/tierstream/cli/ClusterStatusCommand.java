@@ -4,6 +4,8 @@ import io.tierstream.cli.cluster.ClusterProbe;
 import io.tierstream.cli.cluster.LocalCluster;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -58,7 +60,15 @@ final class ClusterStatusCommand implements Callable<Integer> {
             ClusterView view =
                     status != null ? status.view() : probe.fetchView(timeout).orElse(null);
             if (view == null && cluster == null) {
-                throw ConnectionOptions.createUnreachableError(target.endpoints(), timeout);
+                // A secured node refuses clients while it reaches no other node.
+                throw connection.findCredentials() == null
+                        ? ConnectionOptions.createUnreachableError(target.endpoints(), timeout)
+                        : new TierstreamException(
+                                ErrorCode.UNAVAILABLE,
+                                "no node at endpoints=%s returned the status: %s"
+                                        .formatted(
+                                                target.endpoints(),
+                                                String.join("; ", probe.listEndpointFailures(timeout))));
             }
             return new ClusterReport(target, view, status);
         }

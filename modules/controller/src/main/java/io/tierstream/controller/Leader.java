@@ -307,7 +307,7 @@ final class Leader {
                 reply.accept(
                         new Failure(
                                 ErrorCode.UNAVAILABLE,
-                                "containerId=0 has not confirmed that `tierstream restore` has finished; run it again, or see cluster status"));
+                                "containerId=0 has not confirmed that `tierstream restore` has finished; see cluster status, and run it again if it was interrupted"));
             } else {
                 Replies.runOrFail(reply, () -> streamRequests.createStream(request, reply));
             }

@@ -21,7 +21,9 @@ import io.tierstream.protocol.netty.NettyRuntime;
 import io.tierstream.protocol.netty.Tls;
 import io.tierstream.protocol.rpc.ContainerClient;
 import io.tierstream.protocol.rpc.ControllerClient;
+import io.tierstream.protocol.rpc.RequestChannel;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.security.TokenLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +47,7 @@ public final class ClusterProbe implements AutoCloseable {
     private final CompletableFuture<Message> fatalError = new CompletableFuture<>();
     private final NettyRuntime runtime;
     private final EventLoop loop;
+    private final List<Address> addresses;
     private final ViewTracker viewTracker;
     private final ControllerClient controller;
 
@@ -60,7 +63,7 @@ public final class ClusterProbe implements AutoCloseable {
                 credentials == null ? null : Tls.createForClient(credentials.caFile()));
         EventLoop plainLoop = runtime.createLoop("cluster-probe");
         loop = credentials == null ? plainLoop : new TokenLoop(plainLoop, credentials.token());
-        List<Address> addresses = Address.parseList(endpoints);
+        addresses = Address.parseList(endpoints);
         viewTracker = new ViewTracker(loop, addresses);
         controller = new ControllerClient(loop, addresses, viewTracker.getRouteSelector());
     }
@@ -75,6 +78,20 @@ public final class ClusterProbe implements AutoCloseable {
     /** Returns the possibly stale view of any node that answers within {@code timeout}. */
     public Optional<ClusterView> fetchView(Duration timeout) {
         return sendRequest(new GetView(), timeout) instanceof View view ? Optional.of(view.view()) : Optional.empty();
+    }
+
+    /** Asks each endpoint once for its view, and returns the messages of the failures. */
+    public List<String> listEndpointFailures(Duration timeout) {
+        List<String> messages = new ArrayList<>();
+        for (Address address : addresses) {
+            var channel = new RequestChannel(loop, address, Service.CONTROLLER);
+            if (awaitResponse(callback -> channel.sendRequest(new GetView(), timeout.toNanos(), callback))
+                    instanceof Failure failure) {
+                messages.add(failure.message());
+            }
+            loop.execute(channel::close);
+        }
+        return messages;
     }
 
     /** Returns the metrics of the containers of {@code view} that answer within {@code timeout} each. */

@@ -319,21 +319,21 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         if (!division.getInfo().isAlive() || division.getInfo().getLeaderId() == null) {
             getLogFailure().checkFreeSpace();
         }
-        unsyncedIndex = getLogFailure().hasFailed()
-                ? ConsensusLog.NO_ENTRY
-                : readIfAlive(division, () -> findUnsyncedIndex(division.getRaftLog()))
-                        .orElse(ConsensusLog.NO_ENTRY);
+        unsyncedIndex = readIfWritable(division, () -> findUnsyncedIndex(division.getRaftLog()))
+                .orElse(ConsensusLog.NO_ENTRY);
+        // Read first, since a failed write is recorded before it closes the server.
+        boolean alive = division.getInfo().isAlive();
         if (getLogFailure().hasFailed()) {
             reopenFailedServer(bridge);
             return;
         }
         bridge.refreshLeader();
-        if (!division.getInfo().isAlive()) {
+        if (!alive) {
             reopenRemovedServer(division, bridge);
             return;
         }
         if (!recovery.isRecovered()) {
-            Optional<VoterState> ownState = readIfAlive(division, () -> readOwnState(division));
+            Optional<VoterState> ownState = readIfWritable(division, () -> readOwnState(division));
             if (ownState.isEmpty()) {
                 return;
             }
@@ -355,16 +355,20 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         }
     }
 
-    /** Ratis can close a server on another thread during the read, which then throws. */
-    private static <T> Optional<T> readIfAlive(RaftServer.Division division, Supplier<T> reader) {
+    /** On another thread, Ratis can close the server, or after a failed write only its log. The read then throws. */
+    private <T> Optional<T> readIfWritable(RaftServer.Division division, Supplier<T> reader) {
         try {
-            return division.getInfo().isAlive() ? Optional.of(reader.get()) : Optional.empty();
+            return isWritable(division) ? Optional.of(reader.get()) : Optional.empty();
         } catch (RuntimeException exception) {
-            if (division.getInfo().isAlive()) {
+            if (isWritable(division)) {
                 throw exception;
             }
             return Optional.empty();
         }
+    }
+
+    private boolean isWritable(RaftServer.Division division) {
+        return division.getInfo().isAlive() && !getLogFailure().hasFailed();
     }
 
     private void activateServer() {

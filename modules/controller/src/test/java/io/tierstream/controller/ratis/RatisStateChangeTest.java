@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ratis changes its state on its own threads, between any two reads of it. Reflection makes those races deterministic. */
 class RatisStateChangeTest {
@@ -51,8 +53,10 @@ class RatisStateChangeTest {
         }
     }
 
-    @Test
-    void reopensAServerThatAFailedWriteClosesDuringAPoll() throws Exception {
+    /** A leader's failed append closes only its log, and a failure to apply an entry closes the server. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reopensAServerThatAFailedWriteClosesDuringAPoll(boolean closesServer) throws Exception {
         RaftServer.Division division = getDivision();
         var logFailure = (LogFailureRecovery) readField(leader.consensus, "logFailure");
         var closed = new AtomicBoolean();
@@ -60,7 +64,7 @@ class RatisStateChangeTest {
                 getClass().getClassLoader(), new Class<?>[] {RaftServer.Division.class}, (_, method, arguments) -> {
                     if (method.getName().equals("getRaftLog") && !closed.getAndSet(true)) {
                         logFailure.recordFailure(new IOException("injected write failure"));
-                        division.close();
+                        (closesServer ? division : division.getRaftLog()).close();
                     }
                     return method.invoke(division, arguments);
                 });

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierstream.protocol.message.ControllerMessage.VoterState;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.RaftVoter;
+import io.tierstream.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -24,6 +25,18 @@ class VoterRecoveryTest {
 
         recovery.recordState(createState(3, 0, 0, -1, false, THREE));
         assertThat(recovery.maySupport(1, VoterRecovery.NO_ENTRY, false)).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "interrupted-first-start-waits", message = "have empty disks")
+    void firstStartContinuesIfOnlyItsLeaderHasWrittenTheFoundingConfiguration() {
+        recovery.recordState(createState(1, 1, 1, 0, false, THREE));
+        recovery.recordState(createState(2, 1, 0, -1, false, THREE));
+        recovery.recordState(createState(3, 1, 0, -1, false, THREE));
+
+        assertThat(recovery.maySupport(2, TermIndex.valueOf(1, 0), false))
+                .as(recovery.getAwaitedCondition())
+                .isTrue();
     }
 
     @Test
