@@ -32,10 +32,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -464,6 +466,78 @@ class ClockFaultTest {
         assertClusterTime(Duration.ZERO);
     }
 
+    @Test
+    void ignoresAJumpByTheFormerErrorAnHourAfterACorrection() {
+        restartAfterDowntime();
+        jumpClocks(nodes, CLOCK_ERROR.negated());
+        // The cluster time follows these steps, which is quicker than simulating an hour.
+        Duration step = Duration.ofSeconds(290);
+        Duration offset = Duration.ZERO;
+        while (offset.toHours() < 1) {
+            jumpClocks(nodes, step);
+            offset = offset.plus(step);
+        }
+        restartLeader();
+        assertClusterTime(offset);
+
+        jumpClocks(nodes, CLOCK_ERROR);
+
+        assertClusterTime(offset);
+        assertThat(listProblemCodes()).contains(CLUSTER_TIME_SUSPECT);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "all-clocks-jump-after-restart", message = "Expecting actual:\\s+1(79|80)\\d{8}L")
+    void ignoresAJumpByTheFormerErrorSoonAfterACorrection() {
+        restartAfterDowntime();
+        jumpClocks(nodes, CLOCK_ERROR.negated());
+
+        jumpClocks(nodes, CLOCK_ERROR);
+
+        assertClusterTime(Duration.ZERO);
+    }
+
+    /** The estimate of a queued report is of the present version, of an earlier one, or absent on a node that had just started. */
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 1", "false, 0"})
+    void ignoresTheReportsThatQueuedDuringAPauseOfTheLeader(boolean hasEstimate, int versionLag) {
+        restartAfterDowntime();
+        long version = Objects.requireNonNull(captureReport().clusterTime()).version() - versionLag;
+        long sentMicros = correctLoop.getWallTimeMicros() + DOWNTIME.minusMinutes(9).toNanos() / 1000;
+
+        List<Long> errorsMicros = new ArrayList<>();
+        for (int round = 0; round < 1500; round++) {
+            deliverQueuedReports(sentMicros, hasEstimate ? new ClusterTime(version, sentMicros) : null, errorsMicros);
+        }
+
+        assertThat(errorsMicros).isNotEmpty();
+        assertThat(Collections.min(errorsMicros)).isGreaterThan(-TOLERANCE_MICROS);
+        if (hasEstimate && versionLag == 0) {
+            assertThat(Collections.min(errorsMicros)).as("not slowed").isGreaterThan(-50_000);
+            assertThat(listProblemCodes()).doesNotContain(CLUSTER_TIME_SUSPECT, CLOCK_WRONG);
+        }
+        script.world.runFor(Duration.ofSeconds(2));
+        assertClusterTime(DOWNTIME);
+    }
+
+    /** Without an estimate or a cluster time, a leader cannot bound the age of a report. */
+    @Test
+    @ExpectedFailure(bug = "paused-voter-sets-time-back", message = "Expecting actual:\\s+174\\d{8}L")
+    void ignoresTheReportsThatQueuedBeforeTheClusterTimeWasKnown() {
+        appendForSeconds(1);
+        long sentMicros = correctLoop.getWallTimeMicros() + DOWNTIME.minusMinutes(9).toNanos() / 1000;
+        nodes.forEach(node -> node.getProcess().kill());
+        restartNodes(nodes, DOWNTIME);
+        List<Long> errorsMicros = new ArrayList<>();
+        for (int attempt = 0; errorsMicros.isEmpty(); attempt++) {
+            assertThat(attempt).isLessThan(20_000);
+            deliverQueuedReports(sentMicros, null, errorsMicros);
+        }
+        script.world.runFor(Duration.ofSeconds(15));
+
+        assertClusterTime(DOWNTIME);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {2, 6, 40})
     void ignoresTheDelayOfTheFirstReportToANewLeader(int delaySeconds) {
@@ -561,6 +635,18 @@ class ClockFaultTest {
             sendToAllNodes(report, responses::add);
             script.world.runFor(Duration.ofNanos(250_000));
         }
+    }
+
+    /** Takes 1 ms. Adds the error of each cluster time in a response to {@code errorsMicros}, given a {@link #DOWNTIME}. */
+    private void deliverQueuedReports(long sentMicros, @Nullable ClusterTime estimate, List<Long> errorsMicros) {
+        for (int nodeId = 1; nodeId <= nodes.size(); nodeId++) {
+            sendToAllNodes(new ReportClock(nodeId, 0, sentMicros, estimate), response -> {
+                if (response instanceof ClockSample sample && sample.clusterTime() instanceof ClusterTime time) {
+                    errorsMicros.add(time.timeMicros() - correctLoop.getWallTimeMicros() - DOWNTIME.toNanos() / 1000);
+                }
+            });
+        }
+        script.world.runFor(Duration.ofMillis(1));
     }
 
     private void sendToAllNodes(ReportClock report, Consumer<Message> callback) {

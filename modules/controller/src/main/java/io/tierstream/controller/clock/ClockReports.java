@@ -19,7 +19,7 @@ final class ClockReports {
     private final MetadataState state;
     private final Map<Integer, Report> reportsByNode = new TreeMap<>();
 
-    private record Report(long receivedNanos, long wallTimeMicros) {}
+    private record Report(long receivedNanos, long wallTimeMicros, boolean delayBounded) {}
 
     /** The clocks of a majority of the nodes have reached {@code lowMicros}; those of a majority have not passed {@code highMicros}. */
     record Median(long lowMicros, long highMicros) {}
@@ -29,8 +29,13 @@ final class ClockReports {
         this.state = state;
     }
 
-    void addReport(int nodeId, long wallTimeMicros) {
-        reportsByNode.put(nodeId, new Report(loop.getNanos(), wallTimeMicros));
+    /** Unless {@code delayBounded}, the report may have been queued for any time, so its clock may seem slow. */
+    void addReport(int nodeId, long wallTimeMicros, boolean delayBounded) {
+        reportsByNode.put(nodeId, new Report(loop.getNanos(), wallTimeMicros, delayBounded));
+    }
+
+    boolean areAllDelaysBounded() {
+        return reportsByNode.values().stream().allMatch(Report::delayBounded);
     }
 
     /** Returns whether every running member and each of {@code voterIds} has reported. */

@@ -59,6 +59,9 @@ public final class ClusterClock {
     /** Long enough for each node to find a new leader. */
     private static final long TAKEOVER_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** A report that was queued or retransmitted for longer is no reading of the present clock. */
+    private static final long MAX_REPORT_DELAY_MICROS = TimeUnit.SECONDS.toMicros(10);
+
     private final EventLoop loop;
     private final ControllerConfig config;
     private final MetadataState state;
@@ -113,7 +116,7 @@ public final class ClusterClock {
     }
 
     public ClockSample handleReport(ReportClock report) {
-        reports.addReport(report.nodeId(), report.wallTimeMicros());
+        recordReport(report);
         ClockState logged = state.getClock();
         ClusterTime estimate = report.clusterTime();
         if (offsetMicros == null && !committing) {
@@ -133,6 +136,19 @@ public final class ClusterClock {
         return new ClockSample(
                 report.sentNanos(),
                 offsetMicros == null ? null : new ClusterTime(getLoggedState().version(), getTimeMicros()));
+    }
+
+    /**
+     * The lag of an estimate of the present version measures the report's delay, whatever the node's wall clock shows. If
+     * the estimate itself was wrong, the response corrects it, and the node's next report counts.
+     */
+    private void recordReport(ReportClock report) {
+        ClusterTime estimate = report.clusterTime();
+        if (offsetMicros == null || estimate == null || estimate.version() != getLoggedState().version()) {
+            reports.addReport(report.nodeId(), report.wallTimeMicros(), false);
+        } else if (getTimeMicros() - estimate.timeMicros() <= MAX_REPORT_DELAY_MICROS) {
+            reports.addReport(report.nodeId(), report.wallTimeMicros(), true);
+        }
     }
 
     /** Takes the time of the majority, however implausible, if it is near {@code operatorTimeMicros}, which breaks a tie. */
@@ -258,7 +274,7 @@ public final class ClusterClock {
             takeover = null;
             commitTime(logged.undoDowntime(nowMicros, median.highMicros()), _ -> {});
             return;
-        } else if (isPlausible(median, nowMicros + logged.undoneDowntimeMicros()) && isRejectedByAllClocks(nowMicros)) {
+        } else if (isPlausible(median, nowMicros + logged.getRedoableDowntimeMicros(nowMicros)) && isRejectedByAllClocks(nowMicros)) {
             LOG.info(
                     "Restoring an undone downtime, from {} to {}", toInstant(nowMicros), toInstant(median.lowMicros()));
             commitTime(logged.redoDowntime(nowMicros, median.lowMicros()), _ -> {});
@@ -291,7 +307,8 @@ public final class ClusterClock {
     private boolean isRejectedByAllClocks(long nowMicros) {
         return reports.listClocks().stream()
                         .allMatch(clockMicros -> Math.abs(clockMicros - nowMicros) > MAX_PLAUSIBLE_OFFSET_MICROS)
-                && reports.isComplete(List.of());
+                && reports.isComplete(List.of())
+                && reports.areAllDelaysBounded();
     }
 
     private static boolean isPlausible(Median median, long timeMicros) {

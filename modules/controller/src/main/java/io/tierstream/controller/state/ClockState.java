@@ -33,8 +33,12 @@ public record ClockState(
     /** This long after a downtime, a backward jump of the clocks is more likely a fault than a correction. */
     private static final long UNDO_PERIOD_MICROS = TimeUnit.DAYS.toMicros(1);
 
+    /** Shorter than {@link #UNDO_PERIOD_MICROS}, because the append times after a wrong redo stay in the future. */
+    private static final long REDO_PERIOD_MICROS = TimeUnit.HOURS.toMicros(1);
+
     /**
-     * The cluster time was set forward by {@code sizeMicros}, to {@code endMicros}.
+     * The cluster time was set forward by {@code sizeMicros}, to {@code endMicros}. {@link #undoDowntime} records its time as
+     * a step of size 0.
      *
      * @param assumedDowntime whether all nodes were stopped, and since then no operator has confirmed their clocks and
      *     no downtime has been undone
@@ -92,7 +96,29 @@ public record ClockState(
         return applyStep(fromMicros, toMicros, false)
                 .confirmDowntime()
                 .withProvisional(provisional)
-                .withUndoneDowntime(fromMicros - toMicros);
+                .withUndoneDowntime(fromMicros - toMicros)
+                .appendEmptyStep();
+    }
+
+    /** Merges first, since a merge into the new step would change its size. */
+    private ClockState appendEmptyStep() {
+        List<Step> newSteps = new ArrayList<>(steps);
+        if (newSteps.size() >= MAX_STEP_COUNT) {
+            mergeSmallestStep(newSteps);
+        }
+        newSteps.add(new Step(timeMicros, 0, false));
+        return new ClockState(
+                version, timeMicros, List.copyOf(newSteps), originMicros, provisional, undoneDowntimeMicros);
+    }
+
+    /** Returns the size of the last undo if it is recent enough for {@link #redoDowntime}, or 0. */
+    public long getRedoableDowntimeMicros(long nowMicros) {
+        for (Step step : steps.reversed()) {
+            if (step.sizeMicros == 0) {
+                return nowMicros - step.endMicros <= REDO_PERIOD_MICROS ? undoneDowntimeMicros : 0;
+            }
+        }
+        return 0;
     }
 
     /** Reverts {@link #undoDowntime} by a new step of assumed downtime. */

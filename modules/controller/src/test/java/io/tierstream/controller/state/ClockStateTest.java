@@ -58,6 +58,23 @@ class ClockStateTest {
     }
 
     @Test
+    void undoIsRedoableForAnHourWithAnyNumberOfEarlierSteps() {
+        long hourMicros = 3600 * SECOND_MICROS;
+        ClockState state = ClockState.createInitial(0);
+        for (int stepCount = 0; stepCount < 40; stepCount++) {
+            long stopMicros = state.timeMicros() + hourMicros;
+            long undoMicros = stopMicros + 20 * hourMicros;
+            ClockState undone = state.applyStep(stopMicros, stopMicros + 5 * hourMicros, true)
+                    .undoDowntime(undoMicros + 5 * hourMicros, undoMicros);
+
+            assertThat(undone.steps()).hasSizeLessThanOrEqualTo(32);
+            assertThat(undone.getRedoableDowntimeMicros(undoMicros + hourMicros)).isEqualTo(5 * hourMicros);
+            assertThat(undone.getRedoableDowntimeMicros(undoMicros + hourMicros + 1)).isZero();
+            state = state.applyStep(stopMicros, stopMicros + SECOND_MICROS, false);
+        }
+    }
+
+    @Test
     void stepDelaysOnlyTheEventsBeforeIt() {
         ClockState state = ClockState.createInitial(0).applyStep(0, 1000 * SECOND_MICROS, false);
 
