@@ -9,7 +9,7 @@ were still stamped an hour early, a read from 10 minutes ago returned none of th
 without a time limit and against a clock that still agreed, and it forgot the step, so the return of the clocks was an implausible jump.
 
 **Fix.** A downtime is undone only within a day, and only if every running node has reported and no clock is within 5 minutes of the cluster time.
-`ClockState` records the size of the undo. If the clocks jump forward by that size, and again none confirms the cluster time, the time follows by a new step, which adds no age.
+`ClockState` records the size of the undo. If the clocks jump forward by that size within an hour, and again none confirms the cluster time, the time follows by a new step, which adds no age.
 An undo ends the assumption of all earlier downtimes, so a second backward jump is ignored and one step restores the time.
 
 | Rejected option | Reason |

@@ -503,7 +503,8 @@ class ClockFaultTest {
     void ignoresTheReportsThatQueuedDuringAPauseOfTheLeader(boolean hasEstimate, int versionLag) {
         restartAfterDowntime();
         long version = Objects.requireNonNull(captureReport().clusterTime()).version() - versionLag;
-        long sentMicros = correctLoop.getWallTimeMicros() + DOWNTIME.minusMinutes(9).toNanos() / 1000;
+        long sentMicros =
+                correctLoop.getWallTimeMicros() + DOWNTIME.minusMinutes(9).toNanos() / 1000;
 
         List<Long> errorsMicros = new ArrayList<>();
         for (int round = 0; round < 1500; round++) {
@@ -520,12 +521,13 @@ class ClockFaultTest {
         assertClusterTime(DOWNTIME);
     }
 
-    /** Without an estimate or a cluster time, a leader cannot bound the age of a report. */
+    /** A leader without a cluster time cannot measure a delay that is not its own pause. */
     @Test
     @ExpectedFailure(bug = "paused-voter-sets-time-back", message = "Expecting actual:\\s+174\\d{8}L")
-    void ignoresTheReportsThatQueuedBeforeTheClusterTimeWasKnown() {
+    void ignoresDelayedReportsBeforeTheClusterTimeIsKnown() {
         appendForSeconds(1);
-        long sentMicros = correctLoop.getWallTimeMicros() + DOWNTIME.minusMinutes(9).toNanos() / 1000;
+        long sentMicros =
+                correctLoop.getWallTimeMicros() + DOWNTIME.minusMinutes(9).toNanos() / 1000;
         nodes.forEach(node -> node.getProcess().kill());
         restartNodes(nodes, DOWNTIME);
         List<Long> errorsMicros = new ArrayList<>();

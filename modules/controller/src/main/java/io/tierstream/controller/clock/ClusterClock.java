@@ -62,6 +62,9 @@ public final class ClusterClock {
     /** A report that was queued or retransmitted for longer is no reading of the present clock. */
     private static final long MAX_REPORT_DELAY_MICROS = TimeUnit.SECONDS.toMicros(10);
 
+    /** Long enough to read the reports that have queued during a pause of the leader. */
+    private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final EventLoop loop;
     private final ControllerConfig config;
     private final MetadataState state;
@@ -75,6 +78,12 @@ public final class ClusterClock {
 
     /** Not null while the time may lag by the unknown age of the report that it was taken from. */
     private @Nullable Takeover takeover;
+
+    /** The time of the last {@link #detectPause}. */
+    private long activeNanos;
+
+    /** Until then, a report may have been queued during a pause of the leader. */
+    private long backlogEndNanos;
 
     private boolean committing;
     private boolean closed;
@@ -90,6 +99,8 @@ public final class ClusterClock {
         this.reports = new ClockReports(loop, state);
         this.problem = loop.getProblemRegistry().createReporter(ProblemCode.CLUSTER_TIME_SUSPECT);
         this.startNanos = loop.getNanos();
+        this.activeNanos = startNanos;
+        this.backlogEndNanos = startNanos;
         loop.schedule(TICK_NANOS, this::runTick);
     }
 
@@ -116,14 +127,15 @@ public final class ClusterClock {
     }
 
     public ClockSample handleReport(ReportClock report) {
-        recordReport(report);
+        detectPause();
+        boolean recorded = recordReport(report);
         ClockState logged = state.getClock();
         ClusterTime estimate = report.clusterTime();
         if (offsetMicros == null && !committing) {
             if (logged != null && estimate != null && estimate.version() == logged.version()) {
                 offsetMicros = Math.max(estimate.timeMicros(), logged.timeMicros()) - loop.getNanos() / 1000;
                 takeover = new Takeover(logged.version(), loop.getNanos());
-            } else {
+            } else if (recorded) {
                 startWithoutEstimate(logged);
             }
         } else if (takeover != null && estimate != null && estimate.version() >= takeover.version) {
@@ -139,16 +151,29 @@ public final class ClusterClock {
     }
 
     /**
-     * The lag of an estimate of the present version measures the report's delay, whatever the node's wall clock shows. If
-     * the estimate itself was wrong, the response corrects it, and the node's next report counts.
+     * Returns whether the report counts. The lag of an estimate of the present version measures its delay, whatever the
+     * node's wall clock shows. If the estimate itself was wrong, the response corrects it, and the node's next report counts.
      */
-    private void recordReport(ReportClock report) {
+    private boolean recordReport(ReportClock report) {
         ClusterTime estimate = report.clusterTime();
-        if (offsetMicros == null || estimate == null || estimate.version() != getLoggedState().version()) {
-            reports.addReport(report.nodeId(), report.wallTimeMicros(), false);
-        } else if (getTimeMicros() - estimate.timeMicros() <= MAX_REPORT_DELAY_MICROS) {
-            reports.addReport(report.nodeId(), report.wallTimeMicros(), true);
+        Long delayMicros = offsetMicros != null
+                        && estimate != null
+                        && estimate.version() == getLoggedState().version()
+                ? getTimeMicros() - estimate.timeMicros()
+                : null;
+        if (delayMicros == null ? loop.getNanos() - backlogEndNanos < 0 : delayMicros > MAX_REPORT_DELAY_MICROS) {
+            return false;
         }
+        reports.addReport(report.nodeId(), report.wallTimeMicros(), delayMicros != null);
+        return true;
+    }
+
+    private void detectPause() {
+        long nowNanos = loop.getNanos();
+        if ((nowNanos - activeNanos) / 1000 > MAX_REPORT_DELAY_MICROS) {
+            backlogEndNanos = nowNanos + BACKLOG_NANOS;
+        }
+        activeNanos = nowNanos;
     }
 
     /** Takes the time of the majority, however implausible, if it is near {@code operatorTimeMicros}, which breaks a tie. */
@@ -241,6 +266,7 @@ public final class ClusterClock {
         if (closed) {
             return;
         }
+        detectPause();
         if (offsetMicros != null && !committing) {
             if (takeover != null && loop.getNanos() - takeover.startNanos >= TAKEOVER_NANOS) {
                 takeover = null;
@@ -274,7 +300,8 @@ public final class ClusterClock {
             takeover = null;
             commitTime(logged.undoDowntime(nowMicros, median.highMicros()), _ -> {});
             return;
-        } else if (isPlausible(median, nowMicros + logged.getRedoableDowntimeMicros(nowMicros)) && isRejectedByAllClocks(nowMicros)) {
+        } else if (isPlausible(median, nowMicros + logged.getRedoableDowntimeMicros(nowMicros))
+                && isRejectedByAllClocks(nowMicros)) {
             LOG.info(
                     "Restoring an undone downtime, from {} to {}", toInstant(nowMicros), toInstant(median.lowMicros()));
             commitTime(logged.redoDowntime(nowMicros, median.lowMicros()), _ -> {});

@@ -68,8 +68,10 @@ class ClockStateTest {
                     .undoDowntime(undoMicros + 5 * hourMicros, undoMicros);
 
             assertThat(undone.steps()).hasSizeLessThanOrEqualTo(32);
-            assertThat(undone.getRedoableDowntimeMicros(undoMicros + hourMicros)).isEqualTo(5 * hourMicros);
-            assertThat(undone.getRedoableDowntimeMicros(undoMicros + hourMicros + 1)).isZero();
+            assertThat(undone.getRedoableDowntimeMicros(undoMicros + hourMicros))
+                    .isEqualTo(5 * hourMicros);
+            assertThat(undone.getRedoableDowntimeMicros(undoMicros + hourMicros + 1))
+                    .isZero();
             state = state.applyStep(stopMicros, stopMicros + SECOND_MICROS, false);
         }
     }
