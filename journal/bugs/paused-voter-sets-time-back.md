@@ -4,7 +4,7 @@
 stayed 390 s behind correct clocks, a read by time omitted new events, and retention by age was suspended until `confirm-clocks`. Nothing expired early.
 
 **Cause.** The leader measured the age of a `ReportClock` from its receipt. The reports that had queued during the pause looked like slow clocks, so it undid part of the downtime.
-The fix of [backward-jump-undoes-old-downtime](backward-jump-undoes-old-downtime.md) made that step temporary, and the tester's quick script passes with it alone.
+The fix of [backward-jump-undoes-old-downtime](backward-jump-undoes-old-downtime.md) allows that step only if the reports of all nodes are late, and reverts it. The tester's quick script passes with it alone.
 A voter that was paused while it waited for the first reports after a stop of all nodes still started at the time of a queued one, and stayed behind.
 
 **Fix.** A report holds the node's estimate of the cluster time. If that is of the present version, its lag is the report's delay, and `ClusterClock` drops a report with a delay of over 10 s.
