@@ -213,6 +213,25 @@
                                     </artifactItems>
                                 </configuration>
                             </execution>
+                            <execution>
+                                <!-- SqlViewIT needs this version, whose TRY is defective. Do not upgrade it. -->
+                                <id>copy-duckdb-1.5.1</id>
+                                <phase>package</phase>
+                                <goals>
+                                    <goal>copy</goal>
+                                </goals>
+                                <configuration>
+                                    <outputDirectory>${project.build.directory}/duckdb-1.5.1</outputDirectory>
+                                    <silent>true</silent>
+                                    <artifactItems>
+                                        <artifactItem>
+                                            <groupId>org.duckdb</groupId>
+                                            <artifactId>duckdb_jdbc</artifactId>
+                                            <version>1.5.1.0</version>
+                                        </artifactItem>
+                                    </artifactItems>
+                                </configuration>
+                            </execution>
                         </executions>
                     </plugin>
                 </plugins>

@@ -27,13 +27,24 @@ record SqlView(
         SortedMap<Long, Long> endOffsets,
         KeyRange keys,
         TimeBounds times) {
+    /** Matches the hexadecimal form of valid UTF-8, with one line for each length of a character (RFC 3629). */
+    private static final String UTF8_HEX_PATTERN = "(?:[0-7]."
+            + "|(?:C[2-9A-F]|D.)[89AB]."
+            + "|(?:E0[AB].|E[1-9ABCEF][89AB].|ED[89].)[89AB]."
+            + "|(?:F0[9AB].|F[1-3][89AB].|F48.)[89AB].[89AB].)*";
+
     /**
      * DuckDB casts a {@code BLOB} to JSON as a string of escapes, in which every field is null. So {@code value} is text: the
      * decoded bytes, or those escapes if they are not UTF-8.
+     *
+     * <p>In DuckDB 1.5.1, a filter on {@code try(decode(value))} selects wrong rows, and {@code decode(value, 'replace')}
+     * overwrites its input. See journal/bugs/sql-view-drops-filtered-rows.md.
      */
     private static final String COLUMNS = """
-            key, coalesce(try(decode(value)), value::VARCHAR) AS value, headers, append_time, event_time,
-              segment_id, event_offset, value AS value_bytes""";
+            key,
+              CASE WHEN regexp_full_match(hex(value), '%s')
+                THEN decode(value) ELSE value::VARCHAR END AS value,
+              headers, append_time, event_time, segment_id, event_offset, value AS value_bytes""".formatted(UTF8_HEX_PATTERN);
 
     /** Makes {@code decode(value)} mean the same in the view as in a chunk, where the column is a {@code BLOB}. */
     private static final String DECODE_MACRO = """
