@@ -221,6 +221,7 @@
                                     <goal>copy</goal>
                                 </goals>
                                 <configuration>
+                                    <skip>${maven.test.skip}</skip>
                                     <outputDirectory>${project.build.directory}/duckdb-1.5.1</outputDirectory>
                                     <silent>true</silent>
                                     <artifactItems>
