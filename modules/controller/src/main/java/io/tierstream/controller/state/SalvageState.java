@@ -97,7 +97,8 @@ public final class SalvageState {
         return firstListingPending;
     }
 
-    boolean hasBegun() {
+    /** Returns whether the loss of a log has been declared. */
+    public boolean hasBegun() {
         return !lostRangesByFirstId.isEmpty();
     }
 
