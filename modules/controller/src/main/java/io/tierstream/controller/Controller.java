@@ -361,7 +361,7 @@ public final class Controller {
 
     private Message answerWithoutLeadership(Message request) {
         boolean quorumLost = isQuorumLost();
-        if (quorumLost && request instanceof GetClusterStatus && !isStandby()) {
+        if (quorumLost && request instanceof GetClusterStatus && !isStandby() && !agent.isOmittedFromSavedVoters()) {
             String awaited =
                     getRollback().isEmpty() ? String.join("; ", detector.getAwaitedConditions()) : getRollback();
             if (awaited.isEmpty()) {

@@ -69,6 +69,7 @@ public final class NodeAgent {
     private List<Integer> unreachableNodeIds = List.of();
     private @Nullable StatePosition statePosition;
     private List<Address> savedVoterAddresses = List.of();
+    private List<Integer> savedVoterIds = List.of();
 
     /** The latest refusal after which the agent asked the voters for their cluster. */
     private @Nullable Refusal queriedRefusal;
@@ -144,6 +145,15 @@ public final class NodeAgent {
                 .forEach(address -> links.add(new VoterLink(address)));
     }
 
+    public void setSavedVoterIds(List<Integer> nodeIds) {
+        savedVoterIds = nodeIds;
+    }
+
+    /** Returns whether this node has no view yet, and the voters that it has saved omit it. */
+    boolean isOmittedFromSavedVoters() {
+        return view == null && !savedVoterIds.isEmpty() && !savedVoterIds.contains(self.nodeId());
+    }
+
     /** Returns where the voters may be while there is no view: the configured addresses, and then the saved ones. */
     List<Address> listPossibleVoters() {
         return Stream.concat(config.getVoterAddresses().stream(), savedVoterAddresses.stream())
@@ -199,8 +209,13 @@ public final class NodeAgent {
 
     /** Reports what keeps this node's voter from catching up. The node becomes UP only once {@code condition} is empty. */
     void setAwaitedCondition(String condition) {
-        if (!condition.equals(awaited)) {
-            awaited = condition;
+        // A former voter's log names the voters of its time, whose loss the operator must not declare.
+        String reported = !condition.isEmpty() && isOmittedFromSavedVoters()
+                ? "nodeId=%d is no voter, and waits for a leader among the voters %s"
+                        .formatted(self.nodeId(), savedVoterIds)
+                : condition;
+        if (!reported.equals(awaited)) {
+            awaited = reported;
             loop.execute(this::sendHeartbeats);
         }
     }

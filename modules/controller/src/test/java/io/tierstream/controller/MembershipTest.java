@@ -414,6 +414,23 @@ class MembershipTest {
     }
 
     @Test
+    void formerVoterLeavesTheStatusWithoutAQuorumToTheSavedVoters() {
+        cluster.nodes.values().forEach(node -> node.process.kill());
+        cluster.consensus.setQuorumBlocked(true);
+        cluster.consensus.setAwaitedCondition(1, "controller voter 1 cannot vote until voters [4, 5, 6] answer");
+        TestNode formerVoter = cluster.startNode(1);
+        TestNode voter = cluster.startNode(2);
+        formerVoter.agent.setSavedVoterIds(List.of(2, 3));
+        voter.agent.setSavedVoterIds(List.of(2, 3));
+
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.callNode(formerVoter, new GetClusterStatus())).isInstanceOf(Redirect.class);
+        assertThat(((ClusterStatus) cluster.callNode(voter, new GetClusterStatus())).awaited())
+                .contains("nodeId=1 is no voter, and waits for a leader among the voters [2, 3]");
+    }
+
+    @Test
     void refusesDuplicateNodeId() {
         cluster.startNode(4);
         cluster.awaitBalancedOwnership();

@@ -222,8 +222,9 @@ public final class NodeAssembly {
                 resources.registry(),
                 new AgentListener());
         agent = nodeAgent;
-        nodeAgent.addSavedVoters(
-                listener.loadVoters().stream().map(Voter::address).toList());
+        List<Voter> savedVoters = listener.loadVoters();
+        nodeAgent.addSavedVoters(savedVoters.stream().map(Voter::address).toList());
+        nodeAgent.setSavedVoterIds(savedVoters.stream().map(Voter::nodeId).toList());
         Optional.ofNullable(listener.loadPosition()).ifPresent(nodeAgent::acceptPosition);
         clock = new ClockSynchronizer(
                 controlLoop, spec.self().nodeId(), spec.controller().getVoterAddresses(), this::applyClusterTime);

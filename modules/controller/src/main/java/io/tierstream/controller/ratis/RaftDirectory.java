@@ -213,6 +213,7 @@ final class RaftDirectory {
     /** After a failed sync, the last entries can be in the page cache only, so their segment is written again. */
     private void repairFiles() throws IOException {
         metadataFiles.repairFiles();
+        FileUtils.deleteFully(groupDirectory.resolve("tmp")); // Parts of snapshots whose transfer has failed.
         for (Path file : unverifiableSnapshots) {
             Files.deleteIfExists(MD5FileUtil.getDigestFileForFile(file.toFile()).toPath());
             Files.deleteIfExists(file);

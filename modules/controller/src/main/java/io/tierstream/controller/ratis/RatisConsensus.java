@@ -178,7 +178,15 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
     /** After a failed write, Ratis still has the entry in memory, and would acknowledge it when the leader sends it again. */
     private Message handleRatisCall(RaftMethod method, byte[] body) throws IOException {
         getLogFailure().checkNotFailed();
-        Message reply = Objects.requireNonNull(callHandler).handleCall(method, body);
+        Message reply;
+        try {
+            reply = Objects.requireNonNull(callHandler).handleCall(method, body);
+        } catch (IOException exception) {
+            if (method == RaftMethod.INSTALL_SNAPSHOT) { // Ratis reports a failed write of it only to the leader.
+                getLogFailure().checkFreeSpace();
+            }
+            throw exception;
+        }
         getLogFailure().checkNotFailed();
         return reply;
     }

@@ -84,6 +84,36 @@ class RatisFullDiskTest {
     }
 
     @Test
+    void voterNamesItsDiskIfTheLeadersSnapshotDoesNotFitAndContinuesOnceItDoes() throws IOException {
+        Path voterDirectory = Files.createDirectory(directory.resolve("voter-3"));
+        try (var _ = TemporaryFileSystem.tryMount(voterDirectory, 32 << 20)
+                        .orElseGet(() -> abort("cannot mount a tmpfs"));
+                var cluster = new RatisCluster(directory, 3)) {
+            cluster.startVoters(1, 2, 3);
+            cluster.commitEntries("first");
+            cluster.awaitEntries(List.of("first"));
+            cluster.stopVoters(3);
+            IntStream.range(0, 10).forEach(index -> cluster.commitEntries(index + "x".repeat(900 << 10)));
+            IntStream.range(0, 50).forEach(index -> cluster.commitEntries("small-" + index));
+            cluster.commitUntilSnapshot(cluster.awaitLeader().nodeId);
+            cluster.commitEntries("last");
+            int fillerBytes = (int) voterDirectory.toFile().getUsableSpace() - (6 << 20);
+            Path filler = Files.write(voterDirectory.resolve("other-file"), new byte[fillerBytes]);
+
+            cluster.startVoters(3);
+            cluster.waitUntil(
+                    "the voter reports its disk",
+                    () -> cluster.listProblems().stream()
+                            .anyMatch(problem -> problem.message().contains(voterDirectory.toString())));
+            Files.delete(filler);
+
+            cluster.waitUntil(
+                    "the voter catches up", () -> cluster.getVoter(3).entries.contains("last"));
+            assertThat(cluster.fatalErrors).isEmpty();
+        }
+    }
+
+    @Test
     void checksummedFileKeepsItsContentAfterAFailedWrite() throws IOException {
         try (var fileSystem =
                 TemporaryFileSystem.tryMount(directory, 1 << 20).orElseGet(() -> abort("cannot mount a tmpfs"))) {

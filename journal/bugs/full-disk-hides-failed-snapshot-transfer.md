@@ -1,0 +1,11 @@
+# A voter whose disk had no space for the leader's snapshot reported that it needed a leader
+
+**Found by** a model tester of the fix of [full-disk-publishes-truncated-snapshot](full-disk-publishes-truncated-snapshot.md).
+
+**Symptom.** With 5 MB free and a snapshot of 7 MB, the node stayed down, and no problem named its disk. The partial file was never deleted.
+
+**Cause.** Ratis reports that failure only to the leader, and the voter checked its free space only while it had none.
+
+**Fix.** A failed transfer checks the free space, which releases the reserve or raises `controller_log_failed`. Opening the log deletes partial transfers.
+
+**Test.** `RatisFullDiskTest.voterNamesItsDiskIfTheLeadersSnapshotDoesNotFitAndContinuesOnceItDoes`. **Cost.** None.
