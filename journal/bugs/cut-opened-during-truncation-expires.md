@@ -13,3 +13,6 @@ There are at most 8 repetitions, so that an expired position fails even if the s
 **Tests.** `UnusableAncestorEndsTest.positionContinuesIfTheStartPassesAMarkWhileItOpens`, and `positionExpiresIfAnUnreadEventExpiresWhileItOpens` as its control.
 
 **Cost.** One more request to the controller when a cut in a removed segment has expired, or a group with such a position is joined. The group's needs no quorum.
+
+**On real processes.** A model tester saw 0 of 2,017 caught-up cut reads fail during truncations, against 42 of 920 before. In 19 of about 4,400 racing opens,
+mostly of groups, a key-filtered position still failed at its first poll, and worked when opened again. That is the case of a running reader in [filtered-position-expires](filtered-position-expires.md).
