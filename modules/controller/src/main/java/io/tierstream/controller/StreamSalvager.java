@@ -194,15 +194,12 @@ final class StreamSalvager {
 
     /** The catalog lacks the containers that only the lost log knew, in which an open writer could continue to append. */
     private CompletableFuture<Void> deleteParts(long streamId, StreamListing listing) {
-        if (state.getStreams().findStream(streamId) != null) {
+        if (state.getStreams().findStream(streamId) != null
+                || state.getStreams().isActivating(streamId)) {
             return skipStep();
         }
-        List<Integer> containerIds = new ArrayList<>(listing.listLiveContainerIds(streamId));
-        if (state.getStreams().isActivating(streamId)) { // The catalog's deletion reaches these after the activation.
-            containerIds.removeAll(state.getStreams().getStream(streamId).getContainerIds());
-        }
         var request = new ExpireStream(streamId, null, state.getStreams().getCreatedBelowSegmentId());
-        return runTasks(containerIds, containerId -> callContainer(containerId, request));
+        return runTasks(listing.listLiveContainerIds(streamId), containerId -> callContainer(containerId, request));
     }
 
     /** Returns segments whose containers lack the whole stream. A container forgets a stream only after its deletion. */

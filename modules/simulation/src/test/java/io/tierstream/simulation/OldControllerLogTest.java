@@ -37,7 +37,7 @@ class OldControllerLogTest {
     private static final String STREAM_NAME = "fleet";
     private static final int MAX_CONTAINER_COUNT = 32;
 
-    private RestoreScenario scenario = new RestoreScenario(1, Duration.ofSeconds(5), Duration.ofMinutes(10), 3);
+    private final RestoreScenario scenario = new RestoreScenario(1, Duration.ofSeconds(5), Duration.ofMinutes(10), 3);
 
     @Test
     void returnsUntieredEventsOfTheExtentsThatItLists() {
@@ -217,72 +217,6 @@ class OldControllerLogTest {
         assertStreamIsDeleted();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void endsTheSplitOfAStreamThatTheLostLogHasDeleted(boolean nameReused) {
-        Runnable rollBack = backUpLogDuringSplit("b", "c", "d", "e", "f");
-        scenario.awaitResult(scenario.getAdmin().deleteStream(STREAM_NAME));
-        scenario.world.runFor(Duration.ofSeconds(30));
-        if (nameReused) {
-            scenario.createStream(STREAM_NAME, 1);
-            scenario.appendEvents(STREAM_NAME);
-        }
-
-        restartCluster(rollBack, true);
-
-        if (!nameReused) {
-            scenario.createStream(STREAM_NAME, 1);
-            scenario.appendEvents(STREAM_NAME);
-        }
-        assertStreamScalesAndIsRestored(6);
-    }
-
-    @Test
-    void endsTheSplitOfAParentThatTheLostLogHasTruncated() {
-        Runnable rollBack = backUpLogDuringSplit("b", "c", "d", "e", "f");
-        for (int count = 0; count <= 2 * LineageMark.INTERVAL_EPOCHS; count++) {
-            scenario.scaleStream(STREAM_NAME);
-            scenario.appendEvents(STREAM_NAME);
-            scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
-        }
-        scenario.truncateStream(STREAM_NAME);
-        scenario.world.runFor(Duration.ofSeconds(30));
-        scenario.appendEvents(STREAM_NAME);
-
-        restartCluster(rollBack, true);
-
-        assertStreamScalesAndIsRestored(6);
-    }
-
-    /** The parent remains in the home container, so the removed segment is a successor. */
-    @Test
-    void streamThatTheOldLogIsSplittingAndOneContainerHasPurgedDoesNotReturn() {
-        Runnable rollBack = backUpLogDuringSplit("b", "c", "d", "e", "f");
-        purgeStreamInOneContainer();
-
-        restartCluster(rollBack, true);
-        scenario.world.runFor(Duration.ofSeconds(30)); // The split ends after a step has timed out.
-
-        assertStreamIsDeleted();
-    }
-
-    @Test
-    void deletesThePartsThatFollowTheUnfinishedSplitOfADeletedStream() {
-        scenario = new RestoreScenario(1, Duration.ofSeconds(5), Duration.ofMinutes(10), 5);
-        Runnable rollBack = backUpLogDuringSplit("b");
-        int knownContainerCount = getLayout().containerIds().size();
-        for (int count = 0; count < 20; count++) {
-            scenario.scaleStream(STREAM_NAME);
-        }
-        assertThat(getLayout().containerIds()).hasSizeGreaterThan(knownContainerCount);
-        purgeStreamInOneContainer();
-
-        restartCluster(rollBack, true);
-        scenario.world.runFor(Duration.ofSeconds(30)); // The split ends after a step has timed out.
-
-        assertStreamIsDeleted();
-    }
-
     /** The salvage also repeats the deletion of another stream, after which a container refuses to create earlier segments. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
@@ -351,31 +285,6 @@ class OldControllerLogTest {
                         expected.config(),
                         expected.configVersion() + (1L << 40), // The salvage skips the versions of the lost log.
                         expected.nonce()));
-    }
-
-    /** Creates and splits the stream. Returns the rollback to a log in which the split is unfinished. */
-    private Runnable backUpLogDuringSplit(String... boundaries) {
-        scenario.createStream(STREAM_NAME, 1);
-        scenario.appendEvents(STREAM_NAME);
-        blockContainersExcept(getLayout().homeContainerId());
-        var split = scenario.getAdmin()
-                .scaleStream(
-                        STREAM_NAME, Stream.of(boundaries).map(Bytes::ofUtf8).toList(), List.of());
-        scenario.world.runFor(Duration.ofSeconds(1));
-        assertThat(split).isNotDone();
-        Runnable rollBack = scenario.getCluster().getConsensus().backUpStorage();
-        scenario.world.getNetwork().heal();
-        scenario.awaitResult(split);
-        return rollBack;
-    }
-
-    private void assertStreamScalesAndIsRestored(int eventCount) {
-        assertThat(scenario.listStreams()).containsExactly(STREAM_NAME);
-        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(eventCount);
-        scenario.scaleStream(STREAM_NAME);
-        scenario.appendEvents(STREAM_NAME);
-        restoreAfterLaterDeletion();
-        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(eventCount + 6);
     }
 
     /** The deletion raises each container's {@code createdBelowSegmentId} above the ids that the declared loss has skipped. */

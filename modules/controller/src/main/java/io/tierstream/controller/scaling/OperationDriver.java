@@ -6,20 +6,17 @@ import io.tierstream.controller.state.Operation;
 import io.tierstream.controller.state.Operation.Phase;
 import io.tierstream.controller.state.StreamState;
 import io.tierstream.protocol.message.Message;
-import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RetentionMessage.DeleteLineageMarks;
 import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
 import io.tierstream.protocol.message.SegmentMessage.GetHandoffPage;
-import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
 import io.tierstream.protocol.message.SegmentMessage.InheritWriterEntries;
 import io.tierstream.protocol.message.SegmentMessage.ReleaseHandoff;
 import io.tierstream.protocol.message.SegmentMessage.SealSegment;
 import io.tierstream.protocol.message.SegmentMessage.SegmentSealed;
 import io.tierstream.protocol.message.SegmentMessage.UpdateStream;
-import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.LineageMark;
@@ -41,7 +38,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -314,46 +310,8 @@ public final class OperationDriver {
                 LOG.warn("Repeating a step of operationId={} after {}", operation.operationId(), result);
                 result.release();
                 loop.schedule(RETRY_DELAY_NANOS, () -> runStep(operation, step, resultType, callback));
-                if (state.getStreams().getSalvage().hasBegun()) {
-                    finishPhaseIfRemoved(operation, step);
-                }
             }
         });
-    }
-
-    /**
-     * A deletion or truncation waits for the earlier activations of its stream, so a removed parent or successor proves that
-     * a lost log has finished {@code operation}. Activates no segment: the salvage finds the latest ones.
-     */
-    private void finishPhaseIfRemoved(Operation operation, Step step) {
-        Long segmentId = findRequiredSegmentId(step.request);
-        if (segmentId == null) {
-            return;
-        }
-        containers.sendRequest(
-                step.containerId, new GetSegmentTails(List.of(segmentId)), REQUEST_TIMEOUT_NANOS, result -> {
-                    if (result instanceof Failure failure
-                            && failure.code() == ErrorCode.DATA_EXPIRED
-                            && runningPhases.contains(getFinishCommand(operation))) {
-                        LOG.info(
-                                "Ending operationId={}, since segmentId={} has been removed",
-                                operation.operationId(),
-                                segmentId);
-                        finishPhase(operation);
-                    }
-                    result.release();
-                });
-    }
-
-    /** Returns the segment without which an activation's {@code request} fails, or null for any other request. */
-    private static @Nullable Long findRequiredSegmentId(Message request) {
-        return switch (request) {
-            case SealSegment seal -> seal.segmentId();
-            case GetHandoffPage page -> page.segmentId();
-            case InheritWriterEntries inheritance -> inheritance.segmentId();
-            case ActivateSegment activation -> activation.segmentId();
-            default -> null;
-        };
     }
 
     private static Command.FinishPhase getFinishCommand(Operation operation) {

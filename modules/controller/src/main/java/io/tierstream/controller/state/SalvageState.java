@@ -97,8 +97,7 @@ public final class SalvageState {
         return firstListingPending;
     }
 
-    /** Returns whether the loss of a log has been declared. */
-    public boolean hasBegun() {
+    boolean hasBegun() {
         return !lostRangesByFirstId.isEmpty();
     }
 
