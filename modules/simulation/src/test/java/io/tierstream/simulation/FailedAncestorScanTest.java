@@ -22,7 +22,9 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedConsensus;
+import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -177,6 +180,46 @@ class FailedAncestorScanTest {
         assertThat(readFromCut()).isEmpty();
     }
 
+    /** The second scan for the later mark inherits the earlier mark's greatest end, in place of the intervals that the first keeps. */
+    @Test
+    @ExpectedFailure(bug = "overlapping-scans-save-conflicting-ends", message = "segmentId=\\d+.* expired")
+    void cutContinuesAfterOverlappingScansHaveSavedDifferentEnds() {
+        createCaughtUpCut(SHORT_MANIFEST_INTERVAL, StreamConfig.DEFAULT);
+        scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, List.of(Bytes.ofUtf8("m")), List.of()));
+        List<Bytes> boundaries = IntStream.range(100, 300)
+                .mapToObj(index -> Bytes.ofUtf8("h" + index + "x".repeat(996)))
+                .toList();
+        scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, boundaries, List.of()));
+        scenario.appendEvents(STREAM_NAME, boundaries);
+        scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, List.of(), boundaries));
+        TruncateStream earlierRequest = prepareTruncation();
+        scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, List.of(boundaries.get(100)), List.of()));
+        TruncateStream laterRequest = prepareTruncation();
+        var saveCount = new AtomicInteger();
+        scenario.world.getNetwork().addObserver((_, _, _, message) -> {
+            if (message instanceof Request(long _, SaveAncestorEnds _)) {
+                saveCount.incrementAndGet();
+            }
+        });
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        scenario.getCluster().getAddresses().forEach(address -> bucket.limitUploads(address, 512));
+        CompletableFuture<Success> truncation = scenario.getClient().callController(laterRequest, Success.class);
+        scenario.world.runUntil(() -> saveCount.get() == 1, Duration.ofSeconds(10));
+        scenario.world.runFor(Duration.ofMillis(50));
+        scenario.getCluster().getAddresses().forEach(bucket::unblockClient);
+
+        scenario.awaitResult(scenario.getClient().callController(earlierRequest, Success.class));
+        scenario.awaitResult(scenario.getClient().callController(laterRequest, Success.class));
+        scenario.awaitResult(truncation);
+        scenario.world.runFor(Duration.ofSeconds(10));
+
+        assertThat(listKeys("/ends-")).hasSize(2);
+        assertThat(readFromCut()).isEmpty();
+        expireAnotherKeyRange();
+        appendEvent("a");
+        assertThat(readFromCut()).hasSize(1);
+    }
+
     /** No later scan could pass a segment that a container has already removed. */
     @Test
     void missingSegmentAdvancesTheStartAndInvalidatesTheEndsOfACopiedCluster() {
@@ -233,6 +276,16 @@ class FailedAncestorScanTest {
             scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, List.of(), boundaries));
             scenario.world.runFor(Duration.ofMillis(500));
         }
+    }
+
+    /** Returns a truncation that passes a new mark. */
+    private TruncateStream prepareTruncation() {
+        createLineageMarks();
+        appendEvent("z");
+        flushStream();
+        scenario.world.runFor(Duration.ofSeconds(3));
+        return new TruncateStream(
+                STREAM_NAME, cut.streamId(), scenario.getClient().getLoop().getWallTimeMicros());
     }
 
     private void expireAnotherKeyRange() {
