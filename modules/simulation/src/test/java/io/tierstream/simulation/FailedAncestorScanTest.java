@@ -22,7 +22,6 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
-import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedConsensus;
 import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
@@ -182,7 +181,6 @@ class FailedAncestorScanTest {
 
     /** The second scan for the later mark inherits the earlier mark's greatest end, in place of the intervals that the first keeps. */
     @Test
-    @ExpectedFailure(bug = "overlapping-scans-save-conflicting-ends", message = "segmentId=\\d+.* expired")
     void cutContinuesAfterOverlappingScansHaveSavedDifferentEnds() {
         createCaughtUpCut(SHORT_MANIFEST_INTERVAL, StreamConfig.DEFAULT);
         scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, List.of(Bytes.ofUtf8("m")), List.of()));

@@ -16,7 +16,7 @@ import java.util.TreeMap;
 
 /**
  * Maps each key to the greatest end of the added intervals that contain it. The result does not depend on their order, so
- * two scans for one mark save the same object. Not thread-safe.
+ * two scans from one start to one mark save the same object. Not thread-safe.
  */
 final class AncestorEndMap {
     /** Limits the intervals of all entries. An entry whose intervals exceed the remainder has only their greatest end. */

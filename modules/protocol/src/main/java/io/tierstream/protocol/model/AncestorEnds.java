@@ -1,9 +1,11 @@
 package io.tierstream.protocol.model;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the events in the ancestors of a {@link LineageMark} end, for each of its segments. It outlasts those ancestors.
@@ -60,17 +62,46 @@ public record AncestorEnds(long segmentIdLimit, List<Entry> entries) {
                 && markSegments.stream().allMatch(segment -> followsLastEvent(position, keys, fromMicros, segment));
     }
 
+    /**
+     * Returns ends by which a position is caught up only if it is by both these and {@code other}, which belong to the same mark.
+     * Entries that differ are replaced by their greatest end, or omitted if they disagree on the end of one ancestor.
+     */
+    public AncestorEnds mergeEnds(AncestorEnds other) {
+        List<Entry> mergedEntries = new ArrayList<>();
+        for (Entry entry : entries) {
+            Entry otherEntry = other.findEntry(entry.segmentId());
+            if (entry.equals(otherEntry)) {
+                mergedEntries.add(entry);
+            } else if (otherEntry != null
+                    && (entry.ancestorId() != otherEntry.ancestorId() || entry.endOffset() == otherEntry.endOffset())) {
+                Entry last = entry.ancestorId() > otherEntry.ancestorId() ? entry : otherEntry;
+                mergedEntries.add(new Entry(
+                        entry.segmentId(),
+                        last.ancestorId(),
+                        last.endOffset(),
+                        Math.max(entry.lastAppendTimeMicros(), otherEntry.lastAppendTimeMicros()),
+                        List.of()));
+            }
+        }
+        return new AncestorEnds(segmentIdLimit, mergedEntries);
+    }
+
+    private @Nullable Entry findEntry(long segmentId) {
+        int index = Collections.binarySearch(
+                entries, new Entry(segmentId, 0, 0), Comparator.comparingLong(Entry::segmentId));
+        return index < 0 ? null : entries.get(index);
+    }
+
     private boolean followsLastEvent(
             SegmentPosition position, KeyRange keys, long fromMicros, SegmentInfo markSegment) {
         long markSegmentId = markSegment.segmentId();
-        int index = Collections.binarySearch(
-                entries, new Entry(markSegmentId, 0, 0), Comparator.comparingLong(Entry::segmentId));
-        if (index < 0 || position.getSegmentId() >= markSegmentId) {
+        Entry entry = findEntry(markSegmentId);
+        if (entry == null || position.getSegmentId() >= markSegmentId) {
             return false;
         }
         KeyRange sharedKeys = markSegment.range().intersect(keys);
         return sharedKeys == null
-                || entries.get(index).findIntervals(sharedKeys).stream()
+                || entry.findIntervals(sharedKeys).stream()
                         .allMatch(end -> end.lastAppendTimeMicros() < fromMicros
                                 || position.getSegmentId() > end.ancestorId()
                                 || (position.getSegmentId() == end.ancestorId()

@@ -37,6 +37,9 @@ public record LineageArchive(ObjectStore objectStore) {
     /** The key of {@link AncestorEnds} sorts after all marks and ends like that of its own, so {@link #deleteMarks} selects both. */
     private static final String ENDS_NAME_PREFIX = "ends-";
 
+    /** More objects for one mark are all ignored, since their listing may be incomplete. */
+    private static final int MAX_ENDS_PER_MARK = 16;
+
     private static final int MARKS_PER_CHECK = 16;
     private static final Logger LOGGER = LoggerFactory.getLogger(LineageArchive.class);
 
@@ -53,15 +56,21 @@ public record LineageArchive(ObjectStore objectStore) {
         return objectStore.putObject(key, Unpooled.wrappedBuffer(content));
     }
 
-    /** The result has no entries if the mark with {@code segmentIdLimit} has no stored ends, or conflicting or corrupt ones. */
+    /**
+     * Merges all stored ends of the mark with {@code segmentIdLimit}, since some may be those of a copied cluster. The result has no
+     * entries if there are none, or if one object is corrupt or has no entries.
+     */
     CompletableFuture<AncestorEnds> findEnds(long streamId, long segmentIdLimit) {
         return objectStore
                 .listKeys(getEndsPrefix(streamId, segmentIdLimit), "")
-                .thenCompose(keys -> keys.size() != 1
-                        ? CompletableFuture.completedFuture(new AncestorEnds(segmentIdLimit, List.of()))
-                        : objectStore
-                                .getObject(keys.getFirst())
-                                .thenApply(content -> decodeEnds(keys.getFirst(), content, segmentIdLimit)));
+                .thenCompose(keys -> Tasks.mapInParallel(
+                        keys.size() > MAX_ENDS_PER_MARK ? List.<String>of() : keys,
+                        key -> objectStore
+                                .getObject(key)
+                                .thenApply(content -> decodeEnds(key, content, segmentIdLimit))))
+                .thenApply(storedEnds -> storedEnds.stream()
+                        .reduce(AncestorEnds::mergeEnds)
+                        .orElseGet(() -> new AncestorEnds(segmentIdLimit, List.of())));
     }
 
     /** Returns the latest mark at or before {@code timeMicros}. */
