@@ -643,8 +643,10 @@ class ClockFaultTest {
     private void deliverQueuedReports(long sentMicros, @Nullable ClusterTime estimate, List<Long> errorsMicros) {
         for (int nodeId = 1; nodeId <= nodes.size(); nodeId++) {
             sendToAllNodes(new ReportClock(nodeId, 0, sentMicros, estimate), response -> {
-                if (response instanceof ClockSample sample && sample.clusterTime() instanceof ClusterTime time) {
-                    errorsMicros.add(time.timeMicros() - correctLoop.getWallTimeMicros() - DOWNTIME.toNanos() / 1000);
+                if (response instanceof ClockSample sample && sample.clusterTime() != null) {
+                    errorsMicros.add(sample.clusterTime().timeMicros()
+                            - correctLoop.getWallTimeMicros()
+                            - DOWNTIME.toNanos() / 1000);
                 }
             });
         }
