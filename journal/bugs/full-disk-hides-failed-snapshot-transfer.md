@@ -6,6 +6,8 @@
 
 **Cause.** Ratis reports that failure only to the leader, and the voter checked its free space only while it had none.
 
-**Fix.** A failed transfer checks the free space, which releases the reserve or raises `controller_log_failed`. Opening the log deletes partial transfers.
+**Fix.** A failed transfer checks the free space, which releases the reserve or raises `controller_log_failed`. Opening the log, or starting a transfer, deletes partial ones.
+Without the latter, as a model tester showed for the first version, each retry left another partial file, and together they took the whole reserve.
 
-**Test.** `RatisFullDiskTest.voterNamesItsDiskIfTheLeadersSnapshotDoesNotFitAndContinuesOnceItDoes`. **Cost.** None.
+**Tests.** In `RatisFullDiskTest`, `voterNamesItsDiskIfTheLeadersSnapshotDoesNotFitAndContinuesOnceItDoes` and
+`failedSnapshotTransferReleasesOnlyTheMissingSpaceFromTheReserve`. **Cost.** None.

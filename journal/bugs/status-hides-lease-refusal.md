@@ -6,6 +6,6 @@
 
 **Cause.** `ClusterProbe` discards retryable failures.
 
-**Fix.** With credentials, the error lists the failure of each endpoint.
+**Fix.** With credentials, the error lists the failure of each endpoint. So does the report of a local cluster, which the first version of the fix missed.
 
 **Test.** `SecuredStatusIT`. **Cost.** The failing command asks each endpoint once more, for up to 3 s.

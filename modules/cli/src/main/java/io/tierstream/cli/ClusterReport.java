@@ -60,8 +60,14 @@ final class ClusterReport {
      *
      * @param view null if no node answered
      * @param status null if no voter answered
+     * @param endpointFailures why the nodes gave no view, if that is known
      */
-    ClusterReport(ClusterTarget target, @Nullable ClusterView view, @Nullable ClusterStatus status) throws IOException {
+    ClusterReport(
+            ClusterTarget target,
+            @Nullable ClusterView view,
+            @Nullable ClusterStatus status,
+            List<String> endpointFailures)
+            throws IOException {
         this.target = target;
         this.status = status != null && ClusterProbe.hasLeader(status) ? status : null;
         awaited = status == null ? List.of() : JsonReports.listAwaited(status);
@@ -94,19 +100,21 @@ final class ClusterReport {
                 nodes.put(id, describeLocalNode(cluster, id, view == null ? null : view.findMember(id)));
             }
         }
-        collectProblems(status);
+        collectProblems(status, endpointFailures);
     }
 
     /** Without an {@code answer} from a voter, only the local processes are known. */
-    private void collectProblems(@Nullable ClusterStatus answer) {
+    private void collectProblems(@Nullable ClusterStatus answer, List<String> endpointFailures) {
         problems.addAll(
                 answer != null
                         ? answer.problems()
-                        : List.of(
-                                new Problem(
-                                        ProblemCode.NO_CONTROLLER_LEADER,
-                                        ClusterView.NO_NODE,
-                                        "no controller voter answered; a majority of the voters must run and reach each other")));
+                        : List.of(new Problem(
+                                ProblemCode.NO_CONTROLLER_LEADER,
+                                ClusterView.NO_NODE,
+                                "no controller voter answered; a majority of the voters must run and reach each other"
+                                        + endpointFailures.stream()
+                                                .map("; "::concat)
+                                                .collect(Collectors.joining()))));
         for (Node node : nodes.values()) {
             if (answer == null && node.dataDirectory != null && node.pid == null) {
                 problems.add(new Problem(ProblemCode.NODE_DOWN, node.id, "the process is not running"));

@@ -8,6 +8,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -52,25 +53,26 @@ final class ClusterStatusCommand implements Callable<Integer> {
         LocalCluster cluster = target.localCluster();
         if (cluster != null && !isAnyNodeRunning(cluster)) {
             // Another cluster may have these ports now.
-            return new ClusterReport(target, null, null);
+            return new ClusterReport(target, null, null, List.of());
         }
         try (var probe = new ClusterProbe(target.endpoints(), connection.findCredentials())) {
             // The status comes first: voters that restarted without a quorum have no view, but say what they await.
             ClusterStatus status = probe.fetchStatus(timeout).orElse(null);
             ClusterView view =
                     status != null ? status.view() : probe.fetchView(timeout).orElse(null);
+            // A secured node refuses clients while it reaches no other node.
+            List<String> failures = view == null && connection.findCredentials() != null
+                    ? probe.listEndpointFailures(timeout)
+                    : List.of();
             if (view == null && cluster == null) {
-                // A secured node refuses clients while it reaches no other node.
-                throw connection.findCredentials() == null
+                throw failures.isEmpty()
                         ? ConnectionOptions.createUnreachableError(target.endpoints(), timeout)
                         : new TierstreamException(
                                 ErrorCode.UNAVAILABLE,
                                 "no node at endpoints=%s returned the status: %s"
-                                        .formatted(
-                                                target.endpoints(),
-                                                String.join("; ", probe.listEndpointFailures(timeout))));
+                                        .formatted(target.endpoints(), String.join("; ", failures)));
             }
-            return new ClusterReport(target, view, status);
+            return new ClusterReport(target, view, status, failures);
         }
     }
 

@@ -39,6 +39,11 @@ class SecuredStatusIT {
             } while (!result.errors().contains(REFUSAL) && System.nanoTime() - deadlineNanos < 0);
 
             assertThat(result.assertStatus(1).errors()).contains(REFUSAL, "no connection to address=");
+            String localCommand = "cluster status --dir " + cluster.getDirectory();
+            do {
+                result = new CommandRunner(directory, "").runWithInput(localCommand, "");
+            } while (!result.output().contains(REFUSAL) && System.nanoTime() - deadlineNanos < 0);
+            assertThat(result.output()).contains(REFUSAL);
         }
     }
 }

@@ -47,6 +47,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -385,7 +386,12 @@ public final class Controller {
     private Redirect createRedirect() {
         refreshLatestView();
 
-        List<Address> voters = latestView.voterIds().isEmpty() ? agent.listPossibleVoters() : latestView.voters();
+        List<Address> voters = latestView.voterIds().isEmpty() ? config.getVoterAddresses() : latestView.voters();
+        if (agent.getView() == null) { // The saved voters can be newer than the snapshot's.
+            voters = Stream.concat(voters.stream(), agent.listPossibleVoters().stream())
+                    .distinct()
+                    .toList();
+        }
         return new Redirect(voters, getVoterIds().indexOf(leaderNodeId));
     }
 

@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Failure detection and container ownership. All durations are virtual time. */
@@ -428,6 +429,24 @@ class MembershipTest {
         assertThat(cluster.callNode(formerVoter, new GetClusterStatus())).isInstanceOf(Redirect.class);
         assertThat(((ClusterStatus) cluster.callNode(voter, new GetClusterStatus())).awaited())
                 .contains("nodeId=1 is no voter, and waits for a leader among the voters [2, 3]");
+    }
+
+    @Test
+    void restartedNodeRedirectsToTheSavedVotersAlsoIfItsSnapshotNamesOthers() {
+        IntStream.range(0, 100).forEach(index -> cluster.createStream("stream-" + index));
+        cluster.nodes.values().forEach(node -> node.process.kill());
+        cluster.consensus.setQuorumBlocked(true);
+        TestNode formerVoter = cluster.startNode(1);
+        formerVoter.agent.addSavedVoters(List.of(TestCluster.getAddress(9)));
+        formerVoter.agent.setSavedVoterIds(List.of(9));
+
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.callNode(formerVoter, new GetView()))
+                .as("the snapshot's view")
+                .isInstanceOf(View.class);
+        assertThat(((Redirect) cluster.callNode(formerVoter, new GetClusterStatus())).voters())
+                .contains(TestCluster.getAddress(9));
     }
 
     @Test

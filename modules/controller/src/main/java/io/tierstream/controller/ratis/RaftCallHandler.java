@@ -33,6 +33,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
 
 /**
@@ -207,6 +208,9 @@ final class RaftCallHandler {
         InstallSnapshotRequestProto.Builder forwarded = request.toBuilder().clearLastRaftConfigurationLogEntryProto();
         if (division.getRaftLog().getLastCommittedIndex() >= lastIncluded.getIndex()) {
             return server.installSnapshot(forwarded.build());
+        }
+        if (request.getSnapshotChunk().getRequestIndex() == 0) { // Ratis keeps the parts of each failed transfer.
+            FileUtils.deleteFully(division.getRaftStorage().getStorageDir().getTmpDir());
         }
         truncateConflictingLog(division.getRaftLog(), lastIncluded);
         synchronized (division) { // Ratis's lock: no election starts between the snapshot and its configuration.

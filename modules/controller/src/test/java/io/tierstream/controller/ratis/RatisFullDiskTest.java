@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.TemporaryFileSystem;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -89,16 +91,7 @@ class RatisFullDiskTest {
         try (var _ = TemporaryFileSystem.tryMount(voterDirectory, 32 << 20)
                         .orElseGet(() -> abort("cannot mount a tmpfs"));
                 var cluster = new RatisCluster(directory, 3)) {
-            cluster.startVoters(1, 2, 3);
-            cluster.commitEntries("first");
-            cluster.awaitEntries(List.of("first"));
-            cluster.stopVoters(3);
-            IntStream.range(0, 10).forEach(index -> cluster.commitEntries(index + "x".repeat(900 << 10)));
-            IntStream.range(0, 50).forEach(index -> cluster.commitEntries("small-" + index));
-            cluster.commitUntilSnapshot(cluster.awaitLeader().nodeId);
-            cluster.commitEntries("last");
-            int fillerBytes = (int) voterDirectory.toFile().getUsableSpace() - (6 << 20);
-            Path filler = Files.write(voterDirectory.resolve("other-file"), new byte[fillerBytes]);
+            Path filler = stopVoter3WithoutSpaceForASnapshot(cluster, 0);
 
             cluster.startVoters(3);
             cluster.waitUntil(
@@ -110,6 +103,59 @@ class RatisFullDiskTest {
             cluster.waitUntil(
                     "the voter catches up", () -> cluster.getVoter(3).entries.contains("last"));
             assertThat(cluster.fatalErrors).isEmpty();
+        }
+    }
+
+    @Test
+    void failedSnapshotTransferReleasesOnlyTheMissingSpaceFromTheReserve() throws IOException {
+        Path voterDirectory = Files.createDirectory(directory.resolve("voter-3"));
+        try (var _ = TemporaryFileSystem.tryMount(voterDirectory, 64 << 20)
+                        .orElseGet(() -> abort("cannot mount a tmpfs"));
+                var cluster = new RatisCluster(directory, 3)) {
+            stopVoter3WithoutSpaceForASnapshot(cluster, 32 << 20);
+
+            cluster.startVoters(3);
+
+            cluster.waitUntil(
+                    "the voter catches up", () -> cluster.getVoter(3).entries.contains("last"));
+            assertThat(new SpaceReserve(voterDirectory).getReservedBytes()).isPositive();
+        }
+    }
+
+    /** Leaves 6 MiB free for a snapshot of 9 MiB, and returns the file that takes the other space. */
+    private static Path stopVoter3WithoutSpaceForASnapshot(RatisCluster cluster, int reserveBytes) throws IOException {
+        cluster.startVoters(1, 2, 3);
+        cluster.commitEntries("first");
+        cluster.awaitEntries(List.of("first"));
+        cluster.stopVoters(3);
+        IntStream.range(0, 10).forEach(index -> cluster.commitEntries(index + "x".repeat(900 << 10)));
+        IntStream.range(0, 50).forEach(index -> cluster.commitEntries("small-" + index));
+        cluster.commitUntilSnapshot(cluster.awaitLeader().nodeId);
+        cluster.commitEntries("last");
+        Path voterDirectory = cluster.getDirectory(3);
+        Files.write(voterDirectory.resolve("space-reserve"), new byte[reserveBytes]);
+        int fillerBytes = (int) voterDirectory.toFile().getUsableSpace() - (6 << 20);
+        return Files.write(voterDirectory.resolve("other-file"), new byte[fillerBytes]);
+    }
+
+    /** A directory in its place fails the write of the term, as a lack of inodes does. */
+    @Test
+    @ExpectedFailure(bug = "exhausted-inodes-stop-elections", message = "a voter reports its disk")
+    void voterThatCannotSaveItsTermReportsItsDisk() throws IOException {
+        try (var cluster = new RatisCluster(directory, 3)) {
+            cluster.startVoters(1, 2, 3);
+            cluster.commitEntries("first");
+            cluster.awaitEntries(List.of("first"));
+            int leaderId = cluster.awaitLeader().nodeId;
+            for (int nodeId : cluster.getOtherIds(leaderId)) {
+                Files.createDirectories(cluster.getSnapshotDirectory(nodeId).resolveSibling("current/raft-meta.tmp"));
+            }
+
+            cluster.stopVoters(leaderId);
+
+            assertThat(cluster.tryWaitUntil(() -> !cluster.listProblems().isEmpty(), Duration.ofSeconds(5)))
+                    .as("a voter reports its disk")
+                    .isTrue();
         }
     }
 
