@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * snapshot bytes. Not thread-safe.
  */
 public final class MetadataState {
+    /** Exceeds the sessions of any lost log. A Kafka producer id has 51 bits for the session epoch. */
+    private static final long LOST_SESSION_COUNT = 1L << 36;
+
     private final List<Address> voters;
     private final Observer observer;
     private ClusterState cluster;
@@ -194,6 +197,7 @@ public final class MetadataState {
             streams.skipLostStreamIds();
             streams.skipLostSegmentIds();
             cluster.skipLostEpochs();
+            sessionEpoch += LOST_SESSION_COUNT;
         }
     }
 

@@ -8,6 +8,7 @@ import io.tierstream.controller.state.Command.NewSegment;
 import io.tierstream.controller.state.Command.Replacement;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.message.ControllerMessage.Extents;
+import io.tierstream.protocol.message.ControllerMessage.SessionEpoch;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
@@ -24,6 +25,7 @@ import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -78,6 +80,31 @@ class MetadataStateTest {
         assertThat(catalog.isUnused()).isFalse();
         assertThat(streamId).as("a Kafka leader epoch has 23 bits for it").isBetween(1L << 19, 1L << 22);
         assertThat(List.of(1L, 2L, streamId - 1, streamId)).noneMatch(catalog::isDeleted);
+    }
+
+    @Test
+    void declaredLossSkipsTheSessionEpochsOfTheLostLog() {
+        assertSessionEpochExceedsThoseOfTheLostLog(false);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "salvage-reuses-session-epochs", message = "the first session epoch after the loss")
+    void declaredLossSkipsTheSessionEpochsOfAnEarlierSalvageFromTheSameCopy() {
+        assertSessionEpochExceedsThoseOfTheLostLog(true);
+    }
+
+    private void assertSessionEpochExceedsThoseOfTheLostLog(boolean lostLogWasSalvaged) {
+        MetadataState lostState = createStateWithContainer();
+        MetadataState state = createState();
+        state.restoreSnapshot(lostState.captureSnapshot().get());
+        lostState.applyCommand(new Command.BeginLeadership(1, lostLogWasSalvaged));
+        long lostEpoch = ((SessionEpoch) lostState.applyCommand(new Command.IncrementSessionEpoch())).epoch();
+
+        state.applyCommand(new Command.BeginLeadership(2, true));
+
+        assertThat(((SessionEpoch) state.applyCommand(new Command.IncrementSessionEpoch())).epoch())
+                .as("the first session epoch after the loss")
+                .isGreaterThan(lostEpoch);
     }
 
     @Test
