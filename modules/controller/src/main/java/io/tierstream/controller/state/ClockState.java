@@ -130,10 +130,15 @@ public record ClockState(
     public ClockState applyStep(long fromMicros, long toMicros, boolean assumedDowntime) {
         List<Step> newSteps = new ArrayList<>(steps);
         int downtimeIndex = findAssumedDowntime();
+        long originShiftMicros = Math.max(fromMicros - toMicros, 0);
         if (toMicros > fromMicros) {
             newSteps.add(new Step(toMicros, toMicros - fromMicros, assumedDowntime));
         } else if (toMicros < fromMicros && downtimeIndex >= 0) {
             long undoneMicros = Math.min(fromMicros - toMicros, getAssumedDowntimeMicros());
+            if (steps.get(downtimeIndex).endMicros > originMicros) {
+                // An origin that precedes the downtime does not contain its error.
+                originShiftMicros -= undoneMicros;
+            }
             for (int index = downtimeIndex; index < steps.size(); index++) {
                 Step step = steps.get(index);
                 long sizeMicros = step.sizeMicros - (index == downtimeIndex ? undoneMicros : 0);
@@ -147,7 +152,7 @@ public record ClockState(
                 version + 1,
                 toMicros,
                 List.copyOf(newSteps),
-                originMicros - Math.max(fromMicros - toMicros, 0),
+                originMicros - originShiftMicros,
                 provisional,
                 undoneDowntimeMicros);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,38 @@ class ClockStateTest {
                     .isZero();
             state = state.applyStep(stopMicros, stopMicros + SECOND_MICROS, false);
         }
+    }
+
+    @Property(seed = "1", tries = 200)
+    void noSequenceOfStepsAddsAgeToAnEventFromBeforeTheOrigin(@ForAll long seed) {
+        var random = new Random(seed);
+        long appendTimeMicros = -1_000_000 * SECOND_MICROS;
+        long retentionMicros = random.nextLong(1, 3000) * SECOND_MICROS;
+        ClockState state = ClockState.createInitial(0);
+        for (long ageMicros = 0; ageMicros < retentionMicros - SECOND_MICROS; ageMicros += 20 * SECOND_MICROS) {
+            long cutoffMicros = state.computeAgeCutoff(state.timeMicros(), retentionMicros);
+            assertThat(state.excludeTimeBeforeOrigin(cutoffMicros, LongStream.of(appendTimeMicros)))
+                    .isLessThanOrEqualTo(appendTimeMicros);
+
+            long nowMicros = state.timeMicros() + 20 * SECOND_MICROS;
+            long toMicros = nowMicros + random.nextLong(-600, 600) * SECOND_MICROS;
+            state = toMicros < nowMicros && random.nextBoolean()
+                    ? state.undoDowntime(nowMicros, toMicros)
+                    : state.applyStep(nowMicros, toMicros, random.nextBoolean());
+        }
+    }
+
+    @Test
+    void undoMovesOnlyAnOriginThatFollowsTheDowntime() {
+        long errorMicros = 5 * 3600 * SECOND_MICROS;
+        ClockState restarted = ClockState.createInitial(0).applyStep(0, errorMicros, true);
+
+        assertThat(restarted.undoDowntime(errorMicros, 0).originMicros()).isZero();
+        assertThat(restarted
+                        .withOrigin(errorMicros)
+                        .undoDowntime(errorMicros, 0)
+                        .originMicros())
+                .isZero();
     }
 
     @Test
