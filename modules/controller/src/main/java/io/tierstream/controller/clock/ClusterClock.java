@@ -22,7 +22,9 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ProblemRegistry;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -85,6 +87,13 @@ public final class ClusterClock {
     /** Until then, a report may have been queued during a pause of the leader. */
     private long backlogEndNanos;
 
+    /** By node id, the version in the last report, if that had an estimate. */
+    private final Map<Integer, Long> reportedVersions = new HashMap<>();
+
+    /** The least version that a node may have used until a report that {@link #extendLateSteps} has not processed. */
+    private long minUsedVersion = Long.MAX_VALUE;
+
+    private boolean extendingSteps;
     private boolean committing;
     private boolean closed;
 
@@ -109,10 +118,14 @@ public final class ClusterClock {
         return offsetMicros == null ? 0 : offsetMicros + loop.getNanos() / 1000;
     }
 
-    /** Returns whether the clocks of a majority of the nodes confirm the time. */
+    /** Returns whether the clocks of a majority of the nodes confirm the time, and no extension of a step is pending. */
     public boolean isTrusted() {
         Median median = reports.findMedian();
-        return offsetMicros != null && median != null && isPlausible(median, getTimeMicros());
+        return offsetMicros != null
+                && median != null
+                && isPlausible(median, getTimeMicros())
+                && !extendingSteps
+                && !hasLateSteps();
     }
 
     /** Like a store, it takes the wall clock while that agrees, so that {@code now} follows the stamps of earlier appends. */
@@ -128,6 +141,7 @@ public final class ClusterClock {
 
     public ClockSample handleReport(ReportClock report) {
         detectPause();
+        recordVersion(report);
         boolean recorded = recordReport(report);
         ClockState logged = state.getClock();
         ClusterTime estimate = report.clusterTime();
@@ -166,6 +180,42 @@ public final class ClusterClock {
         }
         reports.addReport(report.nodeId(), report.wallTimeMicros(), delayMicros != null);
         return true;
+    }
+
+    /** The response to a report can be delayed, so the node may have used that report's version until its next one. */
+    private void recordVersion(ReportClock report) {
+        ClusterTime estimate = report.clusterTime();
+        Long previousVersion = reportedVersions.remove(report.nodeId());
+        if (previousVersion != null) {
+            minUsedVersion = Math.min(minUsedVersion, previousVersion);
+        }
+        if (estimate != null) {
+            reportedVersions.put(report.nodeId(), estimate.version());
+            minUsedVersion = Math.min(minUsedVersion, estimate.version());
+        }
+    }
+
+    private boolean hasLateSteps() {
+        ClockState logged = getLoggedState();
+        return !logged.extendSteps(minUsedVersion, getTimeMicros()).equals(logged);
+    }
+
+    /** Commits an extension of the steps that a node has learned late, if there are any. */
+    private void extendLateSteps() {
+        if (hasLateSteps()) {
+            long nowMicros = getTimeMicros();
+            long usedVersion = minUsedVersion;
+            extendingSteps = true;
+            minUsedVersion = Long.MAX_VALUE;
+            commitTime(getLoggedState().extendSteps(usedVersion, nowMicros).withTime(nowMicros), result -> {
+                extendingSteps = false;
+                if (!(result instanceof Success)) {
+                    minUsedVersion = Math.min(minUsedVersion, usedVersion);
+                }
+            });
+        } else {
+            minUsedVersion = Long.MAX_VALUE;
+        }
     }
 
     private void detectPause() {
@@ -267,6 +317,9 @@ public final class ClusterClock {
             return;
         }
         detectPause();
+        if (offsetMicros != null && !committing) {
+            extendLateSteps();
+        }
         if (offsetMicros != null && !committing) {
             if (takeover != null && loop.getNanos() - takeover.startNanos >= TAKEOVER_NANOS) {
                 takeover = null;

@@ -27,7 +27,7 @@ public record ClockState(
         @Since(3) long undoneDowntimeMicros) {
     private static final int MAX_STEP_COUNT = 32;
 
-    /** A store can stamp events with the earlier time for this long after a step. */
+    /** A store can stamp events with the earlier time for this long after a step, unless {@link #extendSteps} records more. */
     private static final long PROPAGATION_MICROS = TimeUnit.SECONDS.toMicros(5);
 
     /** This long after a downtime, a backward jump of the clocks is more likely a fault than a correction. */
@@ -38,7 +38,7 @@ public record ClockState(
 
     /**
      * The cluster time was set forward by {@code sizeMicros}, to {@code endMicros}. {@link #undoDowntime} records its time as
-     * a step of size 0.
+     * a step of size 0, and {@link #extendSteps} can raise {@code endMicros}.
      *
      * @param assumedDowntime whether all nodes were stopped, and since then no operator has confirmed their clocks and
      *     no downtime has been undone
@@ -155,6 +155,24 @@ public record ClockState(
                 originMicros - originShiftMicros,
                 provisional,
                 undoneDowntimeMicros);
+    }
+
+    /**
+     * Records that a node may have stamped events with the time of {@code nodeVersion} until {@code nowMicros}, by moving the
+     * ends of the later steps there. Each version adds at most one step.
+     */
+    public ClockState extendSteps(long nodeVersion, long nowMicros) {
+        List<Step> newSteps = new ArrayList<>(steps);
+        for (int index = 0; index < steps.size(); index++) {
+            Step step = steps.get(index);
+            if (nodeVersion <= version - (steps.size() - index)
+                    && step.sizeMicros > 0
+                    && nowMicros > step.endMicros + PROPAGATION_MICROS) {
+                newSteps.set(index, new Step(nowMicros, step.sizeMicros, step.assumedDowntime));
+            }
+        }
+        return new ClockState(
+                version, timeMicros, List.copyOf(newSteps), originMicros, provisional, undoneDowntimeMicros);
     }
 
     /** Returns a time such that events with an earlier append time were appended at least {@code ageMicros} ago. */

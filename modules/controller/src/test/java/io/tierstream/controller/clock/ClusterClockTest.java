@@ -10,6 +10,7 @@ import io.tierstream.controller.state.MetadataFormat;
 import io.tierstream.controller.state.MetadataState;
 import io.tierstream.controller.state.Proposer;
 import io.tierstream.protocol.codec.RecordCodec;
+import io.tierstream.protocol.message.ClockMessage.ClusterTime;
 import io.tierstream.protocol.message.ClockMessage.ReportClock;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.runtime.ConsensusLog;
@@ -49,6 +50,43 @@ class ClusterClockTest {
         }
 
         assertThat(clock.getTimeMicros() - loop.getWallTimeMicros()).isBetween(-1_000_000L, 1_000_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stepAddsNoAgeToEventsOfANodeThatLearnedItLate(boolean leaderChanges) {
+        long stepMicros = 120_000_000;
+        long retentionMicros = 45_000_000;
+        long startMicros = loop.getWallTimeMicros();
+        state.applyCommand(new Command.RecordClock(ClockState.createInitial(startMicros - stepMicros)
+                .applyStep(startMicros - stepMicros, startMicros, false)));
+        var config = ControllerConfig.createDefault(List.of(new Voter(1, new Address("voter", 1))));
+        var clock = new ClusterClock(loop, config, state, proposer);
+        sendReport(clock, 1, 2, 0);
+        if (!leaderChanges) {
+            sendReport(clock, 2, 1, stepMicros);
+        }
+        world.runFor(Duration.ofSeconds(30));
+        long appendTimeMicros = loop.getWallTimeMicros() - stepMicros;
+
+        // A new leader receives the node's old estimate. The same leader has sent a response, which was delayed.
+        sendReport(clock, 2, leaderChanges ? 1 : 2, leaderChanges ? stepMicros : 0);
+        world.runFor(Duration.ofSeconds(40));
+        sendReport(clock, 2, 2, 0);
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(clock.readTime(retentionMicros).timeMicros()).isLessThanOrEqualTo(appendTimeMicros);
+
+        if (leaderChanges) {
+            world.runFor(Duration.ofSeconds(40));
+        }
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(clock.readTime(retentionMicros).timeMicros()).isEqualTo(loop.getWallTimeMicros() - retentionMicros);
+    }
+
+    private void sendReport(ClusterClock clock, int nodeId, long version, long lagMicros) {
+        loop.execute(() -> clock.handleReport(new ReportClock(
+                nodeId, 0, loop.getWallTimeMicros(), new ClusterTime(version, loop.getWallTimeMicros() - lagMicros))));
+        world.runFor(Duration.ofMillis(1));
     }
 
     /** Commits each proposal at once. */
