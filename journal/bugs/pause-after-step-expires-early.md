@@ -13,10 +13,10 @@ at the present time (`ClockState.extendSteps`). Retention by age waits for that 
 | A longer `PROPAGATION_MICROS` | No constant bounds a pause |
 | Refuse appends without a recent sample | Appends would stop while the controller is unavailable |
 
-**Remaining.** By reading, not reproduced: the leader extends a step only when the late node reports again. That is too late if retention, or a truncation by age, reaches the node's events first,
+**Still open.** The leader extends a step only when the late node reports again. That is too late if retention, or a truncation by age, reaches the node's events first,
 and a new leader cannot detect a node that has since restarted or received its sample. The events are then early by at most the step or the node's delay, whichever is less.
 
-**Test.** `ClusterClockTest.stepAddsNoAgeToEventsOfANodeThatLearnedItLate`.
+**Tests.** In `ClusterClockTest`, `stepAddsNoAgeToEventsOfANodeThatLearnedItLate`, and the expected failure `stepAddsNoAgeToEventsOfANodeThatHasNotReportedSince`.
 
 **Cost.** If a node misses a step, also by being stopped, the events until its return are kept longer, by at most the step or their retention, whichever is less.
 For an assumed downtime, the day in which it can be undone starts again.

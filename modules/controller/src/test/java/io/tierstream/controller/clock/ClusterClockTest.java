@@ -15,11 +15,13 @@ import io.tierstream.protocol.message.ClockMessage.ReportClock;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedProcess;
 import io.tierstream.testkit.SimulatedWorld;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,12 +59,7 @@ class ClusterClockTest {
     void stepAddsNoAgeToEventsOfANodeThatLearnedItLate(boolean leaderChanges) {
         long stepMicros = 120_000_000;
         long retentionMicros = 45_000_000;
-        long startMicros = loop.getWallTimeMicros();
-        state.applyCommand(new Command.RecordClock(ClockState.createInitial(startMicros - stepMicros)
-                .applyStep(startMicros - stepMicros, startMicros, false)));
-        var config = ControllerConfig.createDefault(List.of(new Voter(1, new Address("voter", 1))));
-        var clock = new ClusterClock(loop, config, state, proposer);
-        sendReport(clock, 1, 2, 0);
+        ClusterClock clock = startClockAfterAStep(stepMicros);
         if (!leaderChanges) {
             sendReport(clock, 2, 1, stepMicros);
         }
@@ -81,6 +78,32 @@ class ClusterClockTest {
         }
         world.runFor(Duration.ofSeconds(10));
         assertThat(clock.readTime(retentionMicros).timeMicros()).isEqualTo(loop.getWallTimeMicros() - retentionMicros);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "pause-after-step-expires-early", message = "the retention cutoff")
+    void stepAddsNoAgeToEventsOfANodeThatHasNotReportedSince() {
+        long stepMicros = 120_000_000;
+        ClusterClock clock = startClockAfterAStep(stepMicros);
+        sendReport(clock, 2, 1, stepMicros);
+        world.runFor(Duration.ofSeconds(30));
+        long appendTimeMicros = loop.getWallTimeMicros() - stepMicros;
+
+        world.runFor(Duration.ofSeconds(43));
+
+        assertThat(clock.readTime(45_000_000).timeMicros())
+                .as("the retention cutoff")
+                .isLessThanOrEqualTo(appendTimeMicros);
+    }
+
+    private ClusterClock startClockAfterAStep(long stepMicros) {
+        long startMicros = loop.getWallTimeMicros();
+        state.applyCommand(new Command.RecordClock(ClockState.createInitial(startMicros - stepMicros)
+                .applyStep(startMicros - stepMicros, startMicros, false)));
+        var config = ControllerConfig.createDefault(List.of(new Voter(1, new Address("voter", 1))));
+        var clock = new ClusterClock(loop, config, state, proposer);
+        sendReport(clock, 1, 2, 0);
+        return clock;
     }
 
     private void sendReport(ClusterClock clock, int nodeId, long version, long lagMicros) {
