@@ -8,11 +8,13 @@ import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.reader.UntieredReader;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RestoreMessage.ListStoredStreams;
 import io.tierstream.protocol.message.RestoreMessage.ManifestStream;
 import io.tierstream.protocol.message.RestoreMessage.ManifestStreams;
 import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
+import io.tierstream.protocol.message.SegmentMessage.SplitEstimate;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.LineageMark;
@@ -20,11 +22,13 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.runtime.Service;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -217,6 +221,53 @@ class OldControllerLogTest {
         assertStreamIsDeleted();
     }
 
+    @Test
+    @ExpectedFailure(bug = "salvage-waits-for-purged-parent", message = "the condition did not hold")
+    void endsTheSplitOfAStreamThatTheLostLogHasDeleted() {
+        scenario.createStream(STREAM_NAME, 1);
+        scenario.appendEvents(STREAM_NAME);
+        blockContainersExcept(getLayout().homeContainerId());
+        var split = startSplit();
+        Runnable rollBack = scenario.getCluster().getConsensus().backUpStorage();
+        scenario.world.getNetwork().heal();
+        scenario.awaitResult(split);
+        scenario.awaitResult(scenario.getAdmin().deleteStream(STREAM_NAME));
+        scenario.world.runFor(Duration.ofSeconds(30));
+
+        restartCluster(rollBack, true);
+
+        scenario.createStream(STREAM_NAME, 1);
+        scenario.appendEvents(STREAM_NAME);
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(6);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "uncommitted-split-deletes-stream", message = "the streams after the salvage")
+    void uncommittedSplitDoesNotDeleteItsStream() {
+        declareLossAfterUncommittedSplit(this::createAndDeleteOtherStream);
+
+        assertThat(scenario.listStreams()).as("the streams after the salvage").containsExactly(STREAM_NAME);
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(6);
+        scenario.appendEvents(STREAM_NAME);
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(12);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "uncommitted-split-mixes-streams", message = "the events of the split stream")
+    void uncommittedSplitDoesNotContinueInAnotherStream() {
+        declareLossAfterUncommittedSplit(() -> {
+            scenario.createStream("other", 6);
+            scenario.appendEvents("other");
+        });
+
+        assertThat(scenario.readEvents(STREAM_NAME))
+                .as("the events of the split stream")
+                .hasSize(6);
+        scenario.appendEvents(STREAM_NAME);
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(12);
+        assertThat(scenario.readEvents("other")).hasSize(6);
+    }
+
     /** The salvage also repeats the deletion of another stream, after which a container refuses to create earlier segments. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
@@ -285,6 +336,43 @@ class OldControllerLogTest {
                         expected.config(),
                         expected.configVersion() + (1L << 40), // The salvage skips the versions of the lost log.
                         expected.nonce()));
+    }
+
+    /** Two rollbacks give the surviving log a split that reached no container, and that the lost log never had. */
+    private void declareLossAfterUncommittedSplit(Runnable changeInLostLog) {
+        scenario.createStream(STREAM_NAME, 1);
+        scenario.appendEvents(STREAM_NAME);
+        Runnable removeSplit = scenario.getCluster().getConsensus().backUpStorage();
+        var estimated = new AtomicBoolean();
+        scenario.world.getNetwork().addObserver((_, _, _, message) -> {
+            if (message instanceof Response response
+                    && response.body() instanceof SplitEstimate
+                    && !estimated.getAndSet(true)) {
+                scenario.world.schedule(0, () -> blockContainersExcept(-1));
+            }
+        });
+        var _ = startSplit();
+        assertThat(getLayout().segments()).hasSize(6);
+        Runnable restoreSplit = scenario.getCluster().getConsensus().backUpStorage();
+        restartCluster(removeSplit, false);
+        changeInLostLog.run();
+        restartCluster(restoreSplit, true);
+        scenario.world.runFor(Duration.ofSeconds(30));
+    }
+
+    private CompletableFuture<?> startSplit() {
+        List<Bytes> boundaries =
+                Stream.of("b", "c", "d", "e", "f").map(Bytes::ofUtf8).toList();
+        var split = scenario.getAdmin().scaleStream(STREAM_NAME, boundaries, List.of());
+        scenario.world.runFor(Duration.ofSeconds(1));
+        assertThat(split).isNotDone();
+        return split;
+    }
+
+    private void createAndDeleteOtherStream() {
+        scenario.createStream("other", 6);
+        scenario.awaitResult(scenario.getAdmin().deleteStream("other"));
+        scenario.world.runFor(Duration.ofSeconds(30));
     }
 
     /** The deletion raises each container's {@code createdBelowSegmentId} above the ids that the declared loss has skipped. */
