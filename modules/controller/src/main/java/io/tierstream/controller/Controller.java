@@ -336,7 +336,8 @@ public final class Controller {
             if (stream == null) {
                 return null;
             }
-            return leader != null ? stream.getLayout(initial) : new LeaderlessLayout(stream.getLayout(initial));
+            var layout = state.getStreams().getConfirmedLayout(stream, initial);
+            return leader != null ? layout : new LeaderlessLayout(layout);
         }
         if (request instanceof DeclareNodeLost(long requestToken, int nodeId)
                 && leader != null

@@ -394,7 +394,9 @@ final class Leader {
 
     private void answerWithLayout(String name, boolean initial, Consumer<Message> reply) {
         Validation.checkStreamName(name);
-        answerAfterBarrier(reply, () -> state.getStreams().getStream(name).getLayout(initial));
+        answerAfterBarrier(
+                reply,
+                () -> state.getStreams().getConfirmedLayout(state.getStreams().getStream(name), initial));
     }
 
     private void answerAfterBarrier(Consumer<Message> reply, Supplier<Message> query) {

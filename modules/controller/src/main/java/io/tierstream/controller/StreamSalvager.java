@@ -204,7 +204,8 @@ final class StreamSalvager {
 
     /** Returns segments whose containers lack the whole stream. A container forgets a stream only after its deletion. */
     private CompletableFuture<List<SegmentInfo>> findMissingSegments(StreamState stream, StreamParts parts) {
-        List<SegmentInfo> latestSegments = stream.getLayout(false).segments();
+        List<SegmentInfo> latestSegments =
+                state.getStreams().getConfirmedLayout(stream, false).segments();
         LineageMark start = parts.findStart();
         List<SegmentInfo> roots =
                 start.timeMicros() > stream.getStart().timeMicros() ? start.segments() : latestSegments;

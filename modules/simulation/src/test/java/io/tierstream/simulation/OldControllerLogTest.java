@@ -224,13 +224,7 @@ class OldControllerLogTest {
     @Test
     @ExpectedFailure(bug = "salvage-waits-for-purged-parent", message = "the condition did not hold")
     void endsTheSplitOfAStreamThatTheLostLogHasDeleted() {
-        scenario.createStream(STREAM_NAME, 1);
-        scenario.appendEvents(STREAM_NAME);
-        blockContainersExcept(getLayout().homeContainerId());
-        var split = startSplit();
-        Runnable rollBack = scenario.getCluster().getConsensus().backUpStorage();
-        scenario.world.getNetwork().heal();
-        scenario.awaitResult(split);
+        Runnable rollBack = backUpLogDuringSplit();
         scenario.awaitResult(scenario.getAdmin().deleteStream(STREAM_NAME));
         scenario.world.runFor(Duration.ofSeconds(30));
 
@@ -241,19 +235,35 @@ class OldControllerLogTest {
         assertThat(scenario.readEvents(STREAM_NAME)).hasSize(6);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20})
+    void endsASplitThatTheLostLogHasFinished(int laterEpochCount) {
+        Runnable rollBack = backUpLogDuringSplit();
+        for (int count = 0; count < laterEpochCount; count++) {
+            scenario.appendEvents(STREAM_NAME);
+            scenario.scaleStream(STREAM_NAME);
+        }
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        scenario.world.runFor(Duration.ofSeconds(30));
+
+        restartCluster(rollBack, true);
+
+        assertThat(scenario.listStreams()).containsExactly(STREAM_NAME);
+        scenario.world.runFor(Duration.ofSeconds(30));
+        scenario.scaleStream(STREAM_NAME);
+        assertStreamIsWritableAndRestored(6 + 6 * laterEpochCount);
+    }
+
     @Test
-    @ExpectedFailure(bug = "uncommitted-split-deletes-stream", message = "the streams after the salvage")
     void uncommittedSplitDoesNotDeleteItsStream() {
         declareLossAfterUncommittedSplit(this::createAndDeleteOtherStream);
 
         assertThat(scenario.listStreams()).as("the streams after the salvage").containsExactly(STREAM_NAME);
         assertThat(scenario.readEvents(STREAM_NAME)).hasSize(6);
-        scenario.appendEvents(STREAM_NAME);
-        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(12);
+        assertStreamIsWritableAndRestored(6);
     }
 
     @Test
-    @ExpectedFailure(bug = "uncommitted-split-mixes-streams", message = "the events of the split stream")
     void uncommittedSplitDoesNotContinueInAnotherStream() {
         declareLossAfterUncommittedSplit(() -> {
             scenario.createStream("other", 6);
@@ -263,9 +273,28 @@ class OldControllerLogTest {
         assertThat(scenario.readEvents(STREAM_NAME))
                 .as("the events of the split stream")
                 .hasSize(6);
-        scenario.appendEvents(STREAM_NAME);
-        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(12);
+        assertStreamIsWritableAndRestored(6);
         assertThat(scenario.readEvents("other")).hasSize(6);
+    }
+
+    @Test
+    void uncommittedSplitDoesNotHideEventsAfterAnotherSplitOfItsParent() {
+        declareLossAfterUncommittedSplit(() -> {
+            scenario.awaitResult(scenario.getAdmin().scaleStream(STREAM_NAME, List.of(Bytes.ofUtf8("d")), List.of()));
+            scenario.appendEvents(STREAM_NAME);
+        });
+
+        assertStreamIsWritableAndRestored(12);
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "uncommitted-split-never-ends",
+            message = "the condition did not hold|has yet to find the latest")
+    void streamScalesAfterAnUncommittedSplit() {
+        declareLossAfterUncommittedSplit(this::createAndDeleteOtherStream);
+
+        scenario.scaleStream(STREAM_NAME);
     }
 
     /** The salvage also repeats the deletion of another stream, after which a container refuses to create earlier segments. */
@@ -338,6 +367,18 @@ class OldControllerLogTest {
                         expected.nonce()));
     }
 
+    /** Creates and splits the stream. Returns the rollback to a log in which the split is unfinished. */
+    private Runnable backUpLogDuringSplit() {
+        scenario.createStream(STREAM_NAME, 1);
+        scenario.appendEvents(STREAM_NAME);
+        blockContainersExcept(getLayout().homeContainerId());
+        var split = startSplit();
+        Runnable rollBack = scenario.getCluster().getConsensus().backUpStorage();
+        scenario.world.getNetwork().heal();
+        scenario.awaitResult(split);
+        return rollBack;
+    }
+
     /** Two rollbacks give the surviving log a split that reached no container, and that the lost log never had. */
     private void declareLossAfterUncommittedSplit(Runnable changeInLostLog) {
         scenario.createStream(STREAM_NAME, 1);
@@ -358,6 +399,17 @@ class OldControllerLogTest {
         changeInLostLog.run();
         restartCluster(restoreSplit, true);
         scenario.world.runFor(Duration.ofSeconds(30));
+    }
+
+    private void assertStreamIsWritableAndRestored(int eventCount) {
+        scenario.appendEvents(STREAM_NAME);
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(eventCount + 6);
+        for (String name : scenario.listStreams()) {
+            scenario.awaitResult(scenario.getAdmin().flushStream(name));
+        }
+        scenario.replaceCluster(3);
+        scenario.restoreCluster();
+        assertThat(scenario.readEvents(STREAM_NAME)).as("the restored events").hasSize(eventCount + 6);
     }
 
     private CompletableFuture<?> startSplit() {

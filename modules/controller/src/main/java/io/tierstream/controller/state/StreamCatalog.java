@@ -269,6 +269,45 @@ public final class StreamCatalog {
         return isInPhase(segment.operationId(), Phase.ACTIVATE);
     }
 
+    /**
+     * Returns a layout from which the lineage leads to the latest segments. It omits the pending successors of an unverified
+     * stream, because a lost log that never had their operation can have given their ids to other segments.
+     */
+    public Layout getConfirmedLayout(StreamState stream, boolean initial) {
+        long streamId = stream.getInfo().streamId();
+        if (initial || !salvage.isUnverified(streamId)) {
+            return stream.getLayout(initial);
+        }
+        NavigableMap<Bytes, SegmentInfo> segmentsByStart = new TreeMap<>();
+        stream.getSegments().forEach(segment -> segmentsByStart.put(segment.getStart(), segment.info()));
+        for (Operation operation : operations.values()) {
+            if (operation.streamId() != streamId || !isPendingScale(operation, stream)) {
+                continue;
+            }
+            if (stream.getStart().getSegmentIdLimit()
+                    > operation.successors().getFirst().segmentId()) {
+                return stream.getLayout(true); // The lost log's truncation can have removed the parents.
+            }
+            operation
+                    .successors()
+                    .forEach(info -> segmentsByStart.remove(info.range().start()));
+            operation.parents().forEach(info -> segmentsByStart.put(info.range().start(), info));
+        }
+        return stream.createLayout(List.copyOf(segmentsByStart.values()));
+    }
+
+    /** Excludes a creation, and the operations of a restore, whose parents must accept no appends. */
+    private static boolean isPendingScale(Operation operation, StreamState stream) {
+        return operation.phase() == Phase.ACTIVATE
+                && !operation.parents().isEmpty()
+                && Generations.getGeneration(operation.parents().getFirst().segmentId())
+                        == Generations.getGeneration(
+                                operation.successors().getFirst().segmentId())
+                && operation.successors().stream()
+                        .allMatch(info ->
+                                stream.getSegmentAt(info.range().start()).info().equals(info));
+    }
+
     /** Returns whether the first segments of {@code stream} accept appends, or have done so. */
     public boolean isCreated(StreamState stream) {
         Segment firstSegment = segmentsById.get(stream.getFirstSegmentId());

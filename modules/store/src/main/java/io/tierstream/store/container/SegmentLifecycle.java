@@ -60,6 +60,9 @@ final class SegmentLifecycle {
     }
 
     void createSegments(CreateSegments request, int containerId) {
+        if (!request.active()) {
+            request.segments().forEach(info -> checkSuccessor(request.stream().streamId(), info));
+        }
         if (request.segments().stream()
                 .allMatch(info -> context.state().getRetention().isRemoved(info.segmentId()))) {
             return; // A delayed repeat, which must not revive what has expired since.
@@ -70,6 +73,23 @@ final class SegmentLifecycle {
         addSegments(request.stream(), request.active() ? request.segments() : List.of(), segments);
         if (request.active()) {
             segments.forEach(info -> activateSegment(info.segmentId(), List.of()));
+        }
+    }
+
+    /**
+     * A success lets the controller seal the parents. After a declared loss, it can drive an operation that the lost log never
+     * had, and whose ids that log has reused. The sender of a delayed repeat stops once its operation has ended.
+     */
+    private void checkSuccessor(long streamId, SegmentInfo successor) {
+        Segment segment = context.state().findSegment(successor.segmentId());
+        if (segment == null
+                ? context.state().getRetention().isRemoved(successor.segmentId())
+                : segment.getStream().streamId() != streamId
+                        || !segment.getRange().equals(successor.range())) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "successor=%s of streamId=%d has the id of a removed or different segment"
+                            .formatted(successor, streamId));
         }
     }
 
@@ -153,6 +173,10 @@ final class SegmentLifecycle {
             context.writer()
                     .appendRecord(new StoreRecord.RetentionChanged(new RetentionRecord.SuccessorsReplaced(
                             segment.getStream().streamId(), segmentId, successors)));
+        } else if (isConflicting(successors, segment.getSuccessors())) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "segmentId=%d has been sealed with other successors".formatted(segmentId));
         }
         return getHandoffPage(segmentId, 0);
     }
@@ -215,6 +239,15 @@ final class SegmentLifecycle {
                 && !previous.isEmpty()
                 && Generations.getGeneration(successors.getFirst().segmentId())
                         > Generations.getGeneration(previous.getFirst().segmentId());
+    }
+
+    /** An operation that a lost log never had can replace a parent that this log has replaced, using the same block of ids. */
+    private static boolean isConflicting(List<SegmentInfo> successors, List<SegmentInfo> previous) {
+        return !successors.isEmpty()
+                && !previous.isEmpty()
+                && successors.getFirst().segmentId() / Generations.LOST_ID_COUNT
+                        == previous.getFirst().segmentId() / Generations.LOST_ID_COUNT
+                && !successors.equals(previous);
     }
 
     private static List<WriterEntry> clipEntries(List<WriterEntry> entries, KeyRange range) {

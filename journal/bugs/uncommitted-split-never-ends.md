@@ -1,0 +1,13 @@
+# After a declared loss, an uncommitted split with reused segment ids never ends
+
+**Open.** It remains from the fix of [uncommitted-split-deletes-stream](uncommitted-split-deletes-stream.md), which a model tester of a salvage fix found.
+
+**Symptom.** The stream stays readable and writable, but cannot scale. Its truncation, and the deletion of it or of any stream with later segments, wait for the split. A restore ends the wait.
+
+**Cause.** A container refuses the successors, and `OperationDriver` retries without limit. No command takes an activation out of the catalog and puts its parents back.
+Adding one changes the log's format, and it must be told apart from a split that [the lost log has finished](salvage-waits-for-purged-parent.md).
+
+**Not covered.** Each container checks only its own ids. If the lost log has put every reused id into another container than the split does, the split ends, and two streams have segments with one id.
+An uncommitted creation of a stream is not checked either. Neither case has been tested.
+
+**Test.** `OldControllerLogTest.streamScalesAfterAnUncommittedSplit` is expected to fail.
