@@ -43,6 +43,9 @@ class RestoreIT {
     private static final String STREAM_NAME = "fleet";
     private static final TopicPartition PARTITION = new TopicPartition("topic", 0);
 
+    /** For this long, a new process reports no container as ready while it has not read the bucket's owner. */
+    private static final Duration FIRST_CHECK_TIMEOUT = Duration.ofSeconds(10);
+
     @TempDir
     Path directory;
 
@@ -82,8 +85,7 @@ class RestoreIT {
         }
 
         List<String> objects = HistoryFixture.listObjects(lost);
-        assertThatThrownBy(createCluster("mistaken", Map.of())::start)
-                .hasMessageContaining("belongs to clusterId=" + clusterId);
+        assertBucketIsRefused(createCluster("mistaken", Map.of()), "belongs to clusterId=" + clusterId);
         assertThat(HistoryFixture.listObjects(lost)).isEqualTo(objects);
 
         LocalCluster restored = createCluster("restored", Map.of("restore.cluster-id", clusterId));
@@ -115,7 +117,7 @@ class RestoreIT {
             client.getAdmin().flushStream(STREAM_NAME);
 
             killProcesses(restored);
-            assertThatThrownBy(lost::start).hasMessageContaining("not to this clusterId=" + clusterId);
+            assertBucketIsRefused(lost, "not to this clusterId=" + clusterId);
             restored.start();
 
             assertThat(groupByKey(history.readValues(STREAM_NAME))).isEqualTo(groupByKey(values));
@@ -262,6 +264,25 @@ class RestoreIT {
 
     private static Map<String, List<String>> groupByKey(List<String> values) {
         return values.stream().collect(Collectors.groupingBy(value -> value.substring(0, 2)));
+    }
+
+    /** The start must fail, unless the bucket has taken so long that the node assumes an outage. The node must then exit. */
+    private static void assertBucketIsRefused(LocalCluster cluster, String message) throws IOException {
+        long startNanos = System.nanoTime();
+        assertThatThrownBy(() -> {
+                    cluster.start();
+                    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                            .as("the duration of a start that was not refused")
+                            .isGreaterThan(FIRST_CHECK_TIMEOUT);
+                    Polling.waitUntil(
+                            () -> {
+                                cluster.getNode(1).checkNotExited();
+                                return false;
+                            },
+                            Duration.ofMinutes(2));
+                })
+                .hasMessageContaining(message);
+        killProcesses(cluster);
     }
 
     private LocalCluster createCluster(String name, Map<String, String> overrides) throws IOException {
