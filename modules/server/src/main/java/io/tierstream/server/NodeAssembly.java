@@ -338,7 +338,10 @@ public final class NodeAssembly {
                     .mapToObj(index ->
                             new Voter(view.voterIds().get(index), view.voters().get(index)))
                     .toList();
-            if (!voters.equals(reportedVoters)) {
+            // A view without this incarnation can come from the replay of a log, and have older voters than the saved
+            // ones.
+            ClusterView.Member member = view.findMember(self.nodeId());
+            if (member != null && member.node().incarnation() == self.incarnation() && !voters.equals(reportedVoters)) {
                 reportedVoters = voters;
                 listener.onVotersChanged(voters);
             }

@@ -2,10 +2,12 @@ package io.tierstream.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.controller.RequestServer;
 import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
+import io.tierstream.protocol.message.ControllerMessage.View;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ContainerStatus;
@@ -13,6 +15,7 @@ import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.rpc.ControllerClient;
+import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.store.config.HistoryConfig;
 import io.tierstream.store.config.StoreConfig;
@@ -24,6 +27,7 @@ import io.tierstream.testkit.SimulatedWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class NodeAssemblyTest {
@@ -35,6 +39,7 @@ class NodeAssemblyTest {
     private final SimulatedDisk disk = new SimulatedDisk(world);
     private final List<String> loopNames = new ArrayList<>();
     private final List<String> events = new ArrayList<>();
+    private final List<List<ControllerConfig.Voter>> savedVoterLists = new ArrayList<>();
 
     @Test
     void givesEachComponentItsOwnLoopAndReportsTheClusterOnce() {
@@ -70,12 +75,49 @@ class NodeAssemblyTest {
         process.getAllocator().checkNoLeaks();
     }
 
+    /** A voter that replays its log sends the views of the node's earlier incarnations. */
+    @Test
+    void savesNoVotersFromAViewThatPrecedesItsStart() {
+        startNode();
+        var replayedView = new View(fetchStatus().view());
+        assertThat(savedVoterLists).hasSize(1);
+        process.kill();
+        SimulatedProcess voter = world.startProcess("replaying-voter");
+        new RequestServer(voter.createEventLoop(), voter.getServiceRegistry(), new RequestServer.Handler() {
+            @Override
+            public void handleRequest(Message request, Consumer<Message> reply) {}
+
+            @Override
+            public void onMessage(Connection connection, Message message) {
+                connection.send(replayedView);
+            }
+        });
+        events.clear();
+
+        startNode(
+                world.startProcess(ADDRESS),
+                new NodeInfo(1, 2, ADDRESS, "zone", List.of(Role.JOURNAL), 0),
+                new ControllerConfig.Voter(2, voter.getAddress()));
+
+        assertThat(events)
+                .as("the view has arrived")
+                .contains("joined " + replayedView.view().clusterId());
+        assertThat(savedVoterLists).hasSize(1);
+    }
+
     private NodeAssembly startNode() {
-        var spec = new NodeSpec(
+        return startNode(
+                process,
                 new NodeInfo(1, 1, ADDRESS, "zone", List.of(Role.values()), 2),
+                new ControllerConfig.Voter(1, ADDRESS));
+    }
+
+    private NodeAssembly startNode(SimulatedProcess process, NodeInfo self, ControllerConfig.Voter voter) {
+        var spec = new NodeSpec(
+                self,
                 "",
                 "",
-                ControllerConfig.createDefault(List.of(new ControllerConfig.Voter(1, ADDRESS))),
+                ControllerConfig.createDefault(List.of(voter)),
                 JournalConfig.createSmall(1, 1 << 20),
                 StoreConfig.createDefault(1 << 20),
                 HistoryConfig.createDefault(1 << 20));
@@ -107,6 +149,11 @@ class NodeAssemblyTest {
         @Override
         public void onClusterJoined(String clusterId) {
             events.add("joined " + clusterId);
+        }
+
+        @Override
+        public void onVotersChanged(List<ControllerConfig.Voter> voters) {
+            savedVoterLists.add(voters);
         }
 
         @Override
