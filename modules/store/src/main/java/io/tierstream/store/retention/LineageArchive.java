@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +38,7 @@ public record LineageArchive(ObjectStore objectStore) {
     /** The key of {@link AncestorEnds} sorts after all marks and ends like that of its own, so {@link #deleteMarks} selects both. */
     private static final String ENDS_NAME_PREFIX = "ends-";
 
-    /** More objects for one mark are all ignored, since their listing may be incomplete. */
+    /** More objects for one mark are all ignored, which bounds the requests of a lookup. */
     private static final int MAX_ENDS_PER_MARK = 16;
 
     private static final int MARKS_PER_CHECK = 16;
@@ -61,8 +62,7 @@ public record LineageArchive(ObjectStore objectStore) {
      * entries if there are none, or if one object is corrupt or has no entries.
      */
     CompletableFuture<AncestorEnds> findEnds(long streamId, long segmentIdLimit) {
-        return objectStore
-                .listKeys(getEndsPrefix(streamId, segmentIdLimit), "")
+        return listEndsKeys(getEndsPrefix(streamId, segmentIdLimit), List.of())
                 .thenCompose(keys -> Tasks.mapInParallel(
                         keys.size() > MAX_ENDS_PER_MARK ? List.<String>of() : keys,
                         key -> objectStore
@@ -71,6 +71,19 @@ public record LineageArchive(ObjectStore objectStore) {
                 .thenApply(storedEnds -> storedEnds.stream()
                         .reduce(AncestorEnds::mergeEnds)
                         .orElseGet(() -> new AncestorEnds(segmentIdLimit, List.of())));
+    }
+
+    /** Continues until an empty page, since a page can end at any key, or until there are too many. */
+    private CompletableFuture<List<String>> listEndsKeys(String prefix, List<String> listedKeys) {
+        return objectStore
+                .listKeys(prefix, listedKeys.isEmpty() ? "" : listedKeys.getLast())
+                .thenCompose(page -> {
+                    List<String> keys =
+                            Stream.concat(listedKeys.stream(), page.stream()).toList();
+                    return page.isEmpty() || keys.size() > MAX_ENDS_PER_MARK
+                            ? CompletableFuture.completedFuture(keys)
+                            : listEndsKeys(prefix, keys);
+                });
     }
 
     /** Returns the latest mark at or before {@code timeMicros}. */
