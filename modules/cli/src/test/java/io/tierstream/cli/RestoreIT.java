@@ -16,6 +16,7 @@ import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.StreamConfig;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -266,23 +267,37 @@ class RestoreIT {
         return values.stream().collect(Collectors.groupingBy(value -> value.substring(0, 2)));
     }
 
-    /** The start must fail, unless the bucket has taken so long that the node assumes an outage. The node must then exit. */
+    /** The node must exit. Its start may succeed before that only if its first bucket check has timed out, as in an outage. */
     private static void assertBucketIsRefused(LocalCluster cluster, String message) throws IOException {
-        long startNanos = System.nanoTime();
-        assertThatThrownBy(() -> {
-                    cluster.start();
-                    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-                            .as("the duration of a start that was not refused")
-                            .isGreaterThan(FIRST_CHECK_TIMEOUT);
-                    Polling.waitUntil(
-                            () -> {
-                                cluster.getNode(1).checkNotExited();
-                                return false;
-                            },
-                            Duration.ofMinutes(2));
-                })
-                .hasMessageContaining(message);
+        ManagedProcess node = cluster.getNode(1);
+        Path logFile = node.getLogFile();
+        int oldLineCount = Files.exists(logFile) ? Files.readAllLines(logFile).size() : 0;
+        try {
+            cluster.start();
+        } catch (IOException exception) {
+            assertThat(exception).hasMessageContaining(message);
+            return;
+        }
+        Instant readyTime = Instant.now();
+        assertThat(Duration.between(readLeadershipTime(logFile, oldLineCount), readyTime))
+                .as("the time from the controller's election to the readiness of a node with a foreign bucket")
+                .isGreaterThan(FIRST_CHECK_TIMEOUT);
+        assertThat(Polling.waitUntil(() -> !node.isRunning(), Duration.ofMinutes(2)))
+                .as("whether the node with a foreign bucket has exited")
+                .isTrue();
+        assertThat(Files.readAllLines(logFile).stream().skip(oldLineCount))
+                .anySatisfy(line -> assertThat(line).contains("Halting: ", message));
         killProcesses(cluster);
+    }
+
+    /** The election precedes the first view, which starts {@link #FIRST_CHECK_TIMEOUT}, and follows the slow start of the JVM. */
+    private static Instant readLeadershipTime(Path logFile, int skippedLineCount) throws IOException {
+        return Files.readAllLines(logFile).stream()
+                .skip(skippedLineCount)
+                .filter(line -> line.endsWith("leads the controller"))
+                .map(line -> Instant.parse(line.substring(0, line.indexOf(' '))))
+                .findFirst()
+                .orElseThrow();
     }
 
     private LocalCluster createCluster(String name, Map<String, String> overrides) throws IOException {
