@@ -367,6 +367,26 @@ class OldControllerLogTest {
                         expected.nonce()));
     }
 
+    @Test
+    @ExpectedFailure(bug = "uncommitted-creation-takes-other-stream", message = "the streams after the salvage")
+    void uncommittedCreationDoesNotHideAConfirmedStream() {
+        scenario.createStream(STREAM_NAME, 1);
+        Runnable removeCreation = scenario.getCluster().getConsensus().backUpStorage();
+        blockContainersExcept(-1);
+        var creation = scenario.getAdmin().createStream("unconfirmed", StreamConfig.DEFAULT, List.of());
+        scenario.world.runFor(Duration.ofSeconds(1));
+        assertThat(creation).isNotDone();
+        Runnable restoreCreation = scenario.getCluster().getConsensus().backUpStorage();
+        restartCluster(removeCreation, false);
+        scenario.createStream("other", 1);
+        scenario.appendEvents("other");
+
+        restartCluster(restoreCreation, true);
+        scenario.world.runFor(Duration.ofSeconds(30));
+
+        assertThat(scenario.listStreams()).as("the streams after the salvage").contains("other");
+    }
+
     /** Creates and splits the stream. Returns the rollback to a log in which the split is unfinished. */
     private Runnable backUpLogDuringSplit() {
         scenario.createStream(STREAM_NAME, 1);

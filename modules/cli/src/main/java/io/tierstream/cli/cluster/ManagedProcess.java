@@ -195,7 +195,7 @@ public final class ManagedProcess {
     }
 
     /** Throws with the end of the log if the process that {@link #launch} started has exited. */
-    public void checkNotExited() throws IOException {
+    void checkNotExited() throws IOException {
         Process process = child;
         if (process == null || process.isAlive()) {
             return;

@@ -93,6 +93,10 @@ public final class ClusterClock {
     /** The least version that a node may have used until a report that {@link #extendLateSteps} has not processed. */
     private long minUsedVersion = Long.MAX_VALUE;
 
+    /** The version before the last one that this leader has proposed. A node that uses it until {@link #graceEndNanos} is not late. */
+    private long replacedVersion = -1;
+
+    private long graceEndNanos;
     private boolean extendingSteps;
     private boolean committing;
     private boolean closed;
@@ -187,11 +191,18 @@ public final class ClusterClock {
         ClusterTime estimate = report.clusterTime();
         Long previousVersion = reportedVersions.remove(report.nodeId());
         if (previousVersion != null) {
-            minUsedVersion = Math.min(minUsedVersion, previousVersion);
+            recordUsedVersion(previousVersion);
         }
         if (estimate != null) {
             reportedVersions.put(report.nodeId(), estimate.version());
-            minUsedVersion = Math.min(minUsedVersion, estimate.version());
+            recordUsedVersion(estimate.version());
+        }
+    }
+
+    /** A version may add no step, so {@link ClockState#extendSteps} would take its predecessor for that of an earlier step. */
+    private void recordUsedVersion(long version) {
+        if (version != replacedVersion || loop.getNanos() - graceEndNanos >= 0) {
+            minUsedVersion = Math.min(minUsedVersion, version);
         }
     }
 
@@ -406,6 +417,14 @@ public final class ClusterClock {
 
     private void commitTime(ClockState newState, Consumer<Message> callback) {
         long newOffsetMicros = newState.timeMicros() - loop.getNanos() / 1000;
+        ClockState logged = state.getClock();
+        if (logged != null && logged.version() != newState.version()) {
+            replacedVersion = logged.version();
+            if (minUsedVersion == replacedVersion) { // It was current at the time of those reports.
+                minUsedVersion = Long.MAX_VALUE;
+            }
+            graceEndNanos = loop.getNanos() + TimeUnit.MICROSECONDS.toNanos(ClockState.PROPAGATION_MICROS);
+        }
         committing = true;
         proposer.submitCommand(new Command.RecordClock(newState), result -> {
             committing = false;

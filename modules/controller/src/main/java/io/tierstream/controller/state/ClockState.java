@@ -28,7 +28,7 @@ public record ClockState(
     private static final int MAX_STEP_COUNT = 32;
 
     /** A store can stamp events with the earlier time for this long after a step, unless {@link #extendSteps} records more. */
-    private static final long PROPAGATION_MICROS = TimeUnit.SECONDS.toMicros(5);
+    public static final long PROPAGATION_MICROS = TimeUnit.SECONDS.toMicros(5);
 
     /** This long after a downtime, a backward jump of the clocks is more likely a fault than a correction. */
     private static final long UNDO_PERIOD_MICROS = TimeUnit.DAYS.toMicros(1);

@@ -96,6 +96,22 @@ class ClusterClockTest {
                 .isLessThanOrEqualTo(appendTimeMicros);
     }
 
+    @Test
+    void confirmationThatTheNodesLearnInTimeDoesNotExtendAnEarlierStep() {
+        ClusterClock clock = startClockAfterAStep(120_000_000);
+        world.runFor(Duration.ofSeconds(60));
+        sendReport(clock, 1, 2, 1_000_000);
+
+        loop.execute(() -> clock.confirmClocks(loop.getWallTimeMicros(), _ -> {}));
+        world.runFor(Duration.ofMillis(500));
+        sendReport(clock, 1, 2, 1_000_000);
+        sendReport(clock, 1, 3, 1_000_000);
+        world.runFor(Duration.ofSeconds(2));
+
+        assertThat(state.getClock().version()).isEqualTo(3);
+        assertThat(clock.readTime(45_000_000).timeMicros()).isGreaterThan(loop.getWallTimeMicros() - 50_000_000);
+    }
+
     private ClusterClock startClockAfterAStep(long stepMicros) {
         long startMicros = loop.getWallTimeMicros();
         state.applyCommand(new Command.RecordClock(ClockState.createInitial(startMicros - stepMicros)
