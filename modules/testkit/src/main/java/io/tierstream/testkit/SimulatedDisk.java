@@ -255,19 +255,29 @@ public final class SimulatedDisk {
         }
 
         @Override
-        public void write(String fileName, long position, ByteBuf buffer, Runnable onSynced) {
-            if (position % SECTOR_BYTES != 0 || buffer.readableBytes() % SECTOR_BYTES != 0) {
+        public void writeInOrder(List<Write> writes, Runnable onSynced) {
+            for (int index = 0; index < writes.size(); index++) {
+                queueWrite(
+                        writes.get(0).fileName(),
+                        writes.get(index),
+                        index == writes.size() - 1 ? onSynced : () -> {});
+            }
+        }
+
+        private void queueWrite(String queueName, Write write, Runnable onSynced) {
+            ByteBuf buffer = write.buffer();
+            if (write.position() % SECTOR_BYTES != 0 || buffer.readableBytes() % SECTOR_BYTES != 0) {
                 throw new IllegalArgumentException("position=%d and length=%d must be multiples of %d"
-                        .formatted(position, buffer.readableBytes(), SECTOR_BYTES));
+                        .formatted(write.position(), buffer.readableBytes(), SECTOR_BYTES));
             }
             if (failed) {
                 buffer.release();
                 return;
             }
-            Deque<PendingWrite> writes = writesByFileName.computeIfAbsent(fileName, name -> new ArrayDeque<>());
-            writes.add(new PendingWrite(fileName, (int) position, buffer, onSynced));
+            Deque<PendingWrite> writes = writesByFileName.computeIfAbsent(queueName, name -> new ArrayDeque<>());
+            writes.add(new PendingWrite(write.fileName(), (int) write.position(), buffer, onSynced));
             if (writes.size() == 1) {
-                scheduleOperation(() -> completeWrite(writes));
+                scheduleOperation(() -> completeWrite(queueName, writes));
             }
         }
 
@@ -322,7 +332,7 @@ public final class SimulatedDisk {
             writesByFileName.clear();
         }
 
-        private void completeWrite(Deque<PendingWrite> writes) {
+        private void completeWrite(String queueName, Deque<PendingWrite> writes) {
             PendingWrite write = writes.element();
             if (failNextSync || failingSyncs) {
                 failNextSync = false;
@@ -337,9 +347,9 @@ public final class SimulatedDisk {
             }
             writes.remove();
             if (writes.isEmpty()) {
-                writesByFileName.remove(write.fileName);
+                writesByFileName.remove(queueName);
             } else {
-                scheduleOperation(() -> completeWrite(writes));
+                scheduleOperation(() -> completeWrite(queueName, writes));
             }
             byte[] bytes = ByteBufUtil.getBytes(write.buffer);
             write.buffer.release();

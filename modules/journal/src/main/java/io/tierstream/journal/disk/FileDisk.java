@@ -36,8 +36,8 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
 
-    /** The replica writes a batch, a sync mark, a footer and its manifest concurrently. */
-    private static final int WRITE_THREAD_COUNT = 4;
+    /** The replica writes a batch, a footer and its manifest concurrently. */
+    private static final int WRITE_THREAD_COUNT = 3;
 
     /** The entries of one log are scattered, so a recovery makes many small reads, and waits for their latency. */
     private static final int READ_THREAD_COUNT = 16;
@@ -103,7 +103,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         onFailure = failureHandler;
         sessionStopped.set(true);
         sessionStopped = new AtomicBoolean();
-        submit(writeThreads, operationLock.writeLock(), "opening", null, stopped -> {
+        submit(writeThreads, operationLock.writeLock(), "opening", List.of(), stopped -> {
             if (reopening) {
                 directory.checkFreeSpace(MIN_REOPEN_FREE_BYTES);
             }
@@ -138,13 +138,16 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
-    public void write(String fileName, long position, ByteBuf buffer, Runnable onSynced) {
+    public void writeInOrder(List<Write> writes, Runnable onSynced) {
+        String fileName = writes.getFirst().fileName();
         Executor queue = writeQueues.computeIfAbsent(fileName, name -> new SerialExecutor(writeThreads));
-        submit(queue, operationLock.readLock(), fileName, buffer, stopped -> {
-            FileChannel channel = directory.openOrCreateChannel(fileName);
-            ByteBuffer bytes = buffer.nioBuffer();
-            while (bytes.hasRemaining()) {
-                channel.write(bytes, position + bytes.position());
+        submit(queue, operationLock.readLock(), fileName, writes, stopped -> {
+            for (Write write : writes) {
+                FileChannel channel = directory.openOrCreateChannel(write.fileName());
+                ByteBuffer bytes = write.buffer().nioBuffer();
+                while (bytes.hasRemaining()) {
+                    channel.write(bytes, write.position() + bytes.position());
+                }
             }
             complete(stopped, onSynced);
         });
@@ -152,7 +155,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void read(List<Span> spans, Consumer<ByteBuf> consumer) {
-        submit(readThreads, operationLock.readLock(), "reading", null, stopped -> {
+        submit(readThreads, operationLock.readLock(), "reading", List.of(), stopped -> {
             ByteBuf result = spanReader.readSpans(spans, getLoop().getAllocator());
             getLoop().execute(() -> {
                 if (stopped.get()) {
@@ -166,7 +169,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void truncate(String fileName, long length, Runnable onTruncated) {
-        submit(readThreads, operationLock.readLock(), fileName, null, stopped -> {
+        submit(readThreads, operationLock.readLock(), fileName, List.of(), stopped -> {
             directory.openOrCreateChannel(fileName).truncate(length);
             complete(stopped, onTruncated);
         });
@@ -174,7 +177,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void delete(String fileName, Runnable onDeleted) {
-        submit(readThreads, operationLock.readLock(), fileName, null, stopped -> {
+        submit(readThreads, operationLock.readLock(), fileName, List.of(), stopped -> {
             directory.deleteFile(fileName);
             complete(stopped, onDeleted);
         });
@@ -218,8 +221,8 @@ public final class FileDisk implements Disk, AutoCloseable {
         return Objects.requireNonNull(loop);
     }
 
-    /** Runs {@code operation} unless the disk has stopped, and releases {@code buffer} in either case. */
-    private void submit(Executor threads, Lock lock, String subject, @Nullable ByteBuf buffer, Operation operation) {
+    /** Runs {@code operation} unless the disk has stopped, and releases the buffers of {@code writes} in either case. */
+    private void submit(Executor threads, Lock lock, String subject, List<Write> writes, Operation operation) {
         AtomicBoolean stopped = sessionStopped;
         Consumer<String> failureHandler = Objects.requireNonNull(onFailure);
         threads.execute(() -> {
@@ -235,9 +238,7 @@ public final class FileDisk implements Disk, AutoCloseable {
                 }
             } finally {
                 lock.unlock();
-                if (buffer != null) {
-                    buffer.release();
-                }
+                writes.forEach(write -> write.buffer().release());
             }
         });
     }

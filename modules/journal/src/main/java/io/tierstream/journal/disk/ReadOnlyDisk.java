@@ -61,8 +61,8 @@ public final class ReadOnlyDisk implements Disk, Closeable {
     }
 
     @Override
-    public void write(String fileName, long position, ByteBuf buffer, Runnable onSynced) {
-        buffer.release();
+    public void writeInOrder(List<Write> writes, Runnable onSynced) {
+        writes.forEach(write -> write.buffer().release());
         throw createWriteError();
     }
 

@@ -6,14 +6,12 @@ import io.netty.buffer.ByteBuf;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.runtime.Disk;
+import io.tierstream.protocol.runtime.Disk.Write;
 import io.tierstream.protocol.runtime.EventLoop;
-import io.tierstream.protocol.runtime.Ramp;
-import io.tierstream.protocol.runtime.RateMeter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchWriter {
     private static final int MAX_QUEUED_BATCH_COUNT = 16;
-
-    /** The wake-ups of a write cost the same whatever its size, and a busy replica's writers already batch for milliseconds. */
-    private static final long MAX_POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
-    private static final Ramp BYTE_RATE_RAMP = new Ramp(70_000_000, 140_000_000);
-
-    /** At these rates, writes are large and few without a delay. */
-    private static final Ramp LARGE_WRITES_RAMP = new Ramp(300_000_000, 500_000_000);
 
     /** An entry to write. The writer copies {@code content} and does not take ownership of it. */
     record Entry(int containerId, long writerEpoch, long index, long commitIndex, int checksum, ByteBuf content) {}
@@ -60,7 +50,6 @@ final class BatchWriter {
     private final Deque<Batch> finishedBatches = new ArrayDeque<>();
     private final Deque<Batch> submittedBatches = new ArrayDeque<>();
     private final Deque<ByteBuf> spareBuffers = new ArrayDeque<>();
-    private final RateMeter byteRate;
     private @Nullable DataFile activeFile;
     private @Nullable Batch openBatch;
     private boolean writeScheduled;
@@ -74,7 +63,6 @@ final class BatchWriter {
         this.disk = disk;
         this.format = new BatchFormat(disk.getBlockBytes());
         this.pool = pool;
-        this.byteRate = new RateMeter(loop.getNanos());
         this.entryIndex = entryIndex;
         this.onSynced = onSynced;
     }
@@ -115,7 +103,6 @@ final class BatchWriter {
             offset += length;
         } while (offset < entryLength);
         batch.callbacks.add(callback);
-        allowPollDelay(entryLength);
         submitFinishedBatches();
         if (submittedBatches.isEmpty() && !writeScheduled) {
             writeScheduled = true;
@@ -124,13 +111,6 @@ final class BatchWriter {
                 startWrite();
             });
         }
-    }
-
-    private void allowPollDelay(int entryLength) {
-        byteRate.recordCount(entryLength, loop.getNanos());
-        long bytesPerSecond = byteRate.getCountPerSecond();
-        loop.allowPollDelay(BYTE_RATE_RAMP.computeShare(MAX_POLL_DELAY_NANOS, bytesPerSecond)
-                - LARGE_WRITES_RAMP.computeShare(MAX_POLL_DELAY_NANOS, bytesPerSecond));
     }
 
     /** Submits what may be written now. */
@@ -224,14 +204,11 @@ final class BatchWriter {
                 return;
             }
             submittedBatches.add(finishedBatches.remove());
-            disk.write(batch.file.name, batch.position, batch.buffer.retainedSlice(), () -> markBatch(batch));
-        }
-    }
-
-    private void markBatch(Batch batch) {
-        if (!closed) {
-            SyncMarks.writeMark(
-                    disk, batch.file, batch.position + batch.buffer.readableBytes(), () -> completeWrite(batch));
+            disk.writeInOrder(
+                    List.of(
+                            new Write(batch.file.name, batch.position, batch.buffer.retainedSlice()),
+                            SyncMarks.createMark(disk, batch.file, batch.position + batch.buffer.readableBytes())),
+                    () -> completeWrite(batch));
         }
     }
 

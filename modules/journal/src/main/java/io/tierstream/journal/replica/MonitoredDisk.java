@@ -38,11 +38,11 @@ final class MonitoredDisk implements Disk {
     }
 
     @Override
-    public void write(String fileName, long position, ByteBuf buffer, Runnable onSynced) {
+    public void writeInOrder(List<Write> writes, Runnable onSynced) {
         if (pendingCount++ == 0) {
             progressNanos = loop.getNanos();
         }
-        disk.write(fileName, position, buffer, () -> {
+        disk.writeInOrder(writes, () -> {
             pendingCount--;
             progressNanos = loop.getNanos();
             onSynced.run();

@@ -5,6 +5,7 @@ import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.runtime.Disk;
 import io.tierstream.protocol.runtime.Disk.FileInfo;
 import io.tierstream.protocol.runtime.Disk.Span;
+import io.tierstream.protocol.runtime.Disk.Write;
 import java.util.List;
 import java.util.function.IntConsumer;
 
@@ -31,13 +32,13 @@ final class SyncMarks {
         return new FileInfo(FILE_NAME, dataFileCount * PREALLOCATED_BLOCK_BYTES);
     }
 
-    /** Marks complete in the order of these calls. */
-    static void writeMark(Disk disk, DataFile file, int syncedBytes, Runnable onSynced) {
+    /** Returns the write that must follow the sync of the first {@code syncedBytes} of {@code file}. */
+    static Write createMark(Disk disk, DataFile file, int syncedBytes) {
         ByteBuf mark = disk.allocateBuffer(disk.getBlockBytes())
                 .writeLong(file.generation)
                 .writeInt(syncedBytes);
         mark.writeInt(Checksums.computeChecksum(mark)).writeZero(disk.getBlockBytes() - mark.writerIndex());
-        disk.write(FILE_NAME, getPosition(disk, file), mark, onSynced);
+        return new Write(FILE_NAME, getPosition(disk, file), mark);
     }
 
     /** Passes the marked length of {@code file}, or 0 if its mark is absent, corrupt or of an earlier generation. */

@@ -16,6 +16,9 @@ public interface Disk {
     /** A file and its length. */
     record FileInfo(String name, long length) {}
 
+    /** The readable bytes of {@code buffer}, for {@code position} of a file. */
+    record Write(String fileName, long position, ByteBuf buffer) {}
+
     /** A byte range of a file, with no alignment requirement. */
     record Span(String fileName, long position, int length) {
         /** Reading a gap of this size costs about as much as another system call. */
@@ -46,7 +49,15 @@ public interface Disk {
      * Writes and syncs the readable bytes of {@code buffer}, creating the file if it is absent. Takes ownership of one
      * reference. If the process or the machine stops before {@code onSynced} runs, each sector is either old or new.
      */
-    void write(String fileName, long position, ByteBuf buffer, Runnable onSynced);
+    default void write(String fileName, long position, ByteBuf buffer, Runnable onSynced) {
+        writeInOrder(List.of(new Write(fileName, position, buffer)), onSynced);
+    }
+
+    /**
+     * Does each of {@code writes} as {@link #write} does, once the previous one is synced and without waiting for the event loop.
+     * For their order among other writes, all count as writes to the file of the first.
+     */
+    void writeInOrder(List<Write> writes, Runnable onSynced);
 
     /** Reads the concatenation of {@code spans} into a buffer that the consumer owns. Absent bytes read as zeros. */
     void read(List<Span> spans, Consumer<ByteBuf> consumer);

@@ -44,7 +44,12 @@ final class MemoryDisk implements Disk {
     }
 
     @Override
-    public void write(String fileName, long position, ByteBuf buffer, Runnable onSynced) {
+    public void writeInOrder(List<Write> writes, Runnable onSynced) {
+        writes.forEach(write -> storeBytes(write.fileName(), write.position(), write.buffer()));
+        getLoop().execute(onSynced);
+    }
+
+    private void storeBytes(String fileName, long position, ByteBuf buffer) {
         int endPosition = (int) position + buffer.readableBytes();
         byte[] content = files.getOrDefault(fileName, new byte[0]);
         if (content.length < endPosition) {
@@ -53,7 +58,6 @@ final class MemoryDisk implements Disk {
         }
         buffer.getBytes(buffer.readerIndex(), content, (int) position, buffer.readableBytes());
         buffer.release();
-        getLoop().execute(onSynced);
     }
 
     @Override
