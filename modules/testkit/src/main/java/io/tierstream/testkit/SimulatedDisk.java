@@ -258,9 +258,7 @@ public final class SimulatedDisk {
         public void writeInOrder(List<Write> writes, Runnable onSynced) {
             for (int index = 0; index < writes.size(); index++) {
                 queueWrite(
-                        writes.get(0).fileName(),
-                        writes.get(index),
-                        index == writes.size() - 1 ? onSynced : () -> {});
+                        writes.get(0).fileName(), writes.get(index), index == writes.size() - 1 ? onSynced : () -> {});
             }
         }
 
