@@ -1,5 +1,6 @@
 package io.tierstream.store.append;
 
+import io.tierstream.protocol.runtime.BatchPolicy;
 import io.tierstream.protocol.runtime.Ramp;
 import io.tierstream.protocol.runtime.RateMeter;
 
@@ -33,9 +34,15 @@ final class BatchingLevel {
     private int percent;
     private int slowNetworkPercent;
     private long meanTransitMicros;
+    private BatchPolicy.Intervals intervals = BatchPolicy.Intervals.NONE;
 
     BatchingLevel(long nowNanos) {
         this.eventRate = new RateMeter(nowNanos);
+    }
+
+    /** Returns the intervals as of the latest event. */
+    BatchPolicy.Intervals getIntervals() {
+        return intervals;
     }
 
     /** Returns the level, from 0 to 100, as of the latest event. */
@@ -56,6 +63,7 @@ final class BatchingLevel {
     void recordEvents(int eventCount, long nowNanos) {
         if (eventRate.recordCount(eventCount, nowNanos)) {
             long eventsPerSecond = eventRate.getCountPerSecond();
+            intervals = BatchPolicy.computeIntervals(eventsPerSecond, 1, meanTransitMicros);
             slowNetworkPercent = (int)
                     BUSY_RAMP.computeShare(SLOW_NETWORK_RAMP.computeShare(100, meanTransitMicros), eventsPerSecond);
             long upperPercent = Math.max(SATURATION_RAMP.computeShare(100, eventsPerSecond), slowNetworkPercent);

@@ -1,0 +1,71 @@
+package io.tierstream.protocol.runtime;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Chooses every deliberate delay on the append path: between a writer's requests, between a container's log entries, and between
+ * its pushes to tail readers. It is a pure function of the load, which the delays do not change, so it cannot oscillate.
+ *
+ * <p>A stage that runs every {@code T} costs {@code cost / T} of CPU and adds {@code T / 2} of latency. For a given sum of delays,
+ * the CPU is least when each {@code T} is proportional to the square root of its stage's cost. A round of requests costs one
+ * request for each writer connection and container, so its interval grows with the root of both counts. See journal/batching.md.
+ */
+public final class BatchPolicy {
+    /** The intervals of a fully loaded container on a fast network. The first is that of one connection and one container. */
+    private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(350);
+
+    private static final long CUT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long PUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    /** Events a second. It starts where requests of single events would take a fifth of the container's loop. */
+    private static final Ramp BUSY_RAMP = new Ramp(8_000, 24_000);
+
+    /** The part of the intervals that {@link #BUSY_RAMP} gives. */
+    private static final int BUSY_PERCENT = 70;
+
+    /** Events a second. Near saturation, fewer requests save as much queueing time as the longer delay adds. */
+    private static final Ramp SATURATION_RAMP = new Ramp(50_000, 300_000);
+
+    /** Microseconds that a commit spends in transit. Packets queue on such a network, so they cost more. See journal/fleet.md. */
+    private static final Ramp SLOW_NETWORK_RAMP = new Ramp(3_000, 5_500);
+
+    private static final int SLOW_NETWORK_EXTRA_PERCENT = 150;
+
+    private BatchPolicy() {}
+
+    /**
+     * The least times between the batches of one container. The first batch after a longer silence is not delayed.
+     *
+     * @param requestNanos for a client that appends only to this container; see {@link #computeRoundNanos}
+     */
+    public record Intervals(long requestNanos, long cutNanos, long pushNanos) {
+        public static final Intervals NONE = new Intervals(0, 0, 0);
+    }
+
+    /**
+     * Returns the intervals of a container.
+     *
+     * @param connectionCount the connections that have appended recently
+     * @param transitMicros the mean time of a commit besides its sync
+     */
+    public static Intervals computeIntervals(long eventsPerSecond, int connectionCount, long transitMicros) {
+        long loadPercent = BUSY_RAMP.computeShare(BUSY_PERCENT, eventsPerSecond)
+                + SATURATION_RAMP.computeShare(100 - BUSY_PERCENT, eventsPerSecond);
+        long percent = loadPercent
+                + SLOW_NETWORK_RAMP.computeShare(loadPercent * SLOW_NETWORK_EXTRA_PERCENT / 100, transitMicros);
+        return new Intervals(
+                (long) (Math.sqrt(connectionCount) * REQUEST_INTERVAL_NANOS) * percent / 100,
+                CUT_INTERVAL_NANOS * percent / 100,
+                PUSH_INTERVAL_NANOS * percent / 100);
+    }
+
+    /**
+     * Returns the interval between a client's rounds of requests. A server cannot impose more than {@code maxDelayNanos}.
+     *
+     * @param requestNanos the greatest {@link Intervals#requestNanos} of the client's containers
+     * @param containerCount the containers to which the client sends in a round
+     */
+    public static long computeRoundNanos(long requestNanos, double containerCount, long maxDelayNanos) {
+        return Math.min((long) (requestNanos * Math.sqrt(Math.max(containerCount, 1))), maxDelayNanos);
+    }
+}
