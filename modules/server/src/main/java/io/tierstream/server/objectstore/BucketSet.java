@@ -281,10 +281,7 @@ public final class BucketSet implements ObjectStore {
         return result;
     }
 
-    /**
-     * Starts another attempt beside a pending one, and the first result counts. Until its first connection, the SDK's pool can
-     * leave a request pending after a refused connection, and only a later request ends it.
-     */
+    /** Starts another attempt beside a pending one, and the first result counts, since every request awaits it. */
     private synchronized CompletableFuture<Optional<List<String>>> startVerification() {
         // One reading of the state, since an attempt can complete on another thread.
         boolean done = verification != null && verification.isDone();

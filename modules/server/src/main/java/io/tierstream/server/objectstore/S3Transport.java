@@ -8,7 +8,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ImmediateEventExecutor;
@@ -59,10 +58,9 @@ final class S3Transport implements AutoCloseable {
     }
 
     /** The first call blocks for {@link #awaitCredentials}, and while it creates the client. Must not be called after {@link #close}. */
-    @SuppressWarnings("deprecation") // The SDK rejects the event loop group classes that Netty 4.2 introduced.
     synchronized S3AsyncClient getClient() {
         if (eventLoops == null) {
-            eventLoops = new NioEventLoopGroup(
+            eventLoops = new DeferringEventLoopGroup(
                     threadCount, BackgroundThreads.wrapFactory(new DefaultThreadFactory("object-store-io", true)));
         }
         if (client == null) {
