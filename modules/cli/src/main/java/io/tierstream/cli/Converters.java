@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.client.GroupStart;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
@@ -23,6 +24,14 @@ final class Converters {
         @Override
         public Long convert(String text) {
             return convertText(text, Units::parseBytesPerSecond);
+        }
+    }
+
+    /** Converts a declaration such as {@code speed:double=/gps/speed}. */
+    static final class Column implements ITypeConverter<DeclaredColumn> {
+        @Override
+        public DeclaredColumn convert(String text) {
+            return convertText(text, DeclaredColumn::parseDeclaration);
         }
     }
 

@@ -114,7 +114,7 @@ final class StreamCommand {
         StreamUpdate update = settings.createUpdate();
         if (update.equals(new StreamUpdate(null, null, null))) {
             throw Converters.createUsageError(
-                    "pass at least one of --segment-target, --retention, --retention-size and --priority");
+                    "pass at least one of --segment-target, --retention, --retention-size, --priority, --quota, --column and --storage");
         }
         Layout layout = connection.callAdmin(admin -> admin.updateStream(name, update));
         StreamReport.printListText(List.of(layout.stream()));

@@ -2,6 +2,10 @@ package io.tierstream.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
+import java.util.List;
+import io.tierstream.protocol.model.Storage;
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.client.StreamUpdate;
 import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.Priority;
@@ -52,6 +56,15 @@ final class StreamSettingOptions {
     @Nullable
     Long quotaBytesPerSecond;
 
+    @Option(names = "--column", paramLabel = "COLUMN:TYPE=JSON_POINTER", converter = Converters.Column.class,
+            description = "Add a typed table column for a field of JSON values, such as speed:double=/gps/speed. TYPE is boolean, long, double, string or timestamp. Repeatable.")
+    List<DeclaredColumn> columns = new ArrayList<>();
+
+    @Option(names = "--storage", paramLabel = "rows|columns",
+            description = "With columns, JSON values are tiered field by field in fewer bytes, and SQL sees only the declared columns. Initially rows.")
+    @Nullable
+    Storage storage;
+
     StreamUpdate createUpdate() {
         if (segmentTargetBytesPerSecond != null && segmentTargetBytesPerSecond == 0) {
             throw Converters.createUsageError("--segment-target=0 must be at least 1B/s");
@@ -61,7 +74,7 @@ final class StreamSettingOptions {
                 retention == null ? null : retention.toMillis(),
                 priority,
                 retentionBytes,
-                quotaBytesPerSecond);
+                quotaBytesPerSecond, columns, storage);
     }
 
     StreamConfig createConfig(Routing routing, @Nullable Integer partitionCount) {
@@ -72,6 +85,10 @@ final class StreamSettingOptions {
             throw Converters.createUsageError(
                     "--partitions=%d is outside the range [1, %d]".formatted(partitionCount, Partitions.MAX_COUNT));
         }
-        return createUpdate().createConfig(routing, requireNonNullElse(partitionCount, 0));
+        try {
+            return createUpdate().createConfig(routing, requireNonNullElse(partitionCount, 0));
+        } catch (IllegalArgumentException exception) {
+            throw Converters.createUsageError(String.valueOf(exception.getMessage()));
+        }
     }
 }

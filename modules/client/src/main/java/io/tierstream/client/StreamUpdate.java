@@ -2,18 +2,31 @@ package io.tierstream.client;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.List;
+import io.tierstream.protocol.model.Storage;
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import org.jspecify.annotations.Nullable;
 
-/** New values for the settings of a stream. A null component leaves its setting unchanged. */
+/**
+ * New values for the settings of a stream. A null component leaves its setting unchanged.
+ *
+ * @param addedColumns those that the stream has already are ignored
+ */
 public record StreamUpdate(
         @Nullable Long segmentTargetBytesPerSecond,
         @Nullable Long retentionMillis,
         @Nullable Priority priority,
         @Nullable Long retentionBytes,
-        @Nullable Long quotaBytesPerSecond) {
+        @Nullable Long quotaBytesPerSecond, List<DeclaredColumn> addedColumns, @Nullable Storage storage) {
+    /** Creates an update that keeps the columns and the storage. */
+    public StreamUpdate(@Nullable Long segmentTargetBytesPerSecond, @Nullable Long retentionMillis, @Nullable Priority priority,
+            @Nullable Long retentionBytes, @Nullable Long quotaBytesPerSecond) {
+        this(segmentTargetBytesPerSecond, retentionMillis, priority, retentionBytes, quotaBytesPerSecond, List.of(), null);
+    }
+
     /** Creates an update that keeps the size limit and the quota. */
     public StreamUpdate(
             @Nullable Long segmentTargetBytesPerSecond, @Nullable Long retentionMillis, @Nullable Priority priority) {
@@ -30,6 +43,6 @@ public record StreamUpdate(
                 requireNonNullElse(priority, defaults.priority()),
                 partitionCount,
                 requireNonNullElse(retentionBytes, defaults.retentionBytes()),
-                requireNonNullElse(quotaBytesPerSecond, defaults.quotaBytesPerSecond()));
+                requireNonNullElse(quotaBytesPerSecond, defaults.quotaBytesPerSecond())).withColumns(addedColumns, requireNonNullElse(storage, defaults.storage()));
     }
 }

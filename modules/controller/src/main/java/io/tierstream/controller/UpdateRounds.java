@@ -116,6 +116,6 @@ final class UpdateRounds {
                 request.retentionBytes(),
                 request.quotaBytesPerSecond(),
                 request.streamId(),
-                configVersion);
+                configVersion, request.addedColumns(), request.storage());
     }
 }

@@ -212,7 +212,7 @@ final class TestCluster {
                 retentionMillis,
                 null,
                 null,
-                null);
+                null, List.of(), null);
     }
 
     Layout getLayout(String name) {

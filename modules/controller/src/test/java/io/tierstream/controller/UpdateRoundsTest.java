@@ -81,7 +81,7 @@ class UpdateRoundsTest {
                 retentionMillis,
                 null,
                 null,
-                null));
+                null, List.of(), null));
     }
 
     private long fetchRetentionMillis() {

@@ -2,6 +2,8 @@ package io.tierstream.http;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tierstream.protocol.model.Storage;
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tierstream.client.StreamUpdate;
@@ -32,7 +34,7 @@ import java.util.stream.Stream;
 /** Serves the routes whose request and response are one JSON object each. */
 final class AdminHandler implements RequestHandler {
     private static final List<String> UPDATE_FIELDS =
-            List.of("segment_target_bytes_per_s", "retention_ms", "retention_bytes", "quota_bytes_per_s", "priority");
+            List.of("segment_target_bytes_per_s", "retention_ms", "retention_bytes", "quota_bytes_per_s", "priority", "columns", "storage");
     private static final List<String> CREATE_FIELDS = Stream.concat(
                     Stream.of("routing", "partition_count", "split_at"), UPDATE_FIELDS.stream())
             .toList();
@@ -178,7 +180,8 @@ final class AdminHandler implements RequestHandler {
                 json.findInteger("retention_ms", 0, TimeUnit.NANOSECONDS.toMillis(Long.MAX_VALUE)),
                 json.findValue("priority", Parameters.createConstantParser(Priority.class)),
                 json.findInteger("retention_bytes", 0, Long.MAX_VALUE),
-                json.findInteger("quota_bytes_per_s", 0, Long.MAX_VALUE));
+                json.findInteger("quota_bytes_per_s", 0, Long.MAX_VALUE),
+ json.getValues("columns", DeclaredColumn::parseDeclaration), json.findValue("storage", Parameters.createConstantParser(Storage.class)));
     }
 
     private static StreamConfig parseConfig(JsonBody json) {
@@ -190,7 +193,11 @@ final class AdminHandler implements RequestHandler {
             throw HttpErrors.createInvalid(
                     "routing=partitioned and a positive partition_count must be passed together");
         }
-        return parseUpdate(json).createConfig(routing, (int) partitionCount);
+        try {
+            return parseUpdate(json).createConfig(routing, (int) partitionCount);
+        } catch (IllegalArgumentException exception) {
+            throw HttpErrors.createInvalid(String.valueOf(exception.getMessage()));
+        }
     }
 
     private static CompletableFuture<Map<String, Object>> describeLayout(CompletableFuture<Layout> result) {

@@ -71,14 +71,18 @@ final class JsonBody {
         return value;
     }
 
-    /** Returns the keys of an array of strings, or none if the field is absent. */
     List<Bytes> getKeys(String name) {
+        return getValues(name, Bytes::ofUtf8);
+    }
+
+    /** Parses the elements of an array of strings. Returns none if the field is absent. */
+    <T> List<T> getValues(String name, Function<String, T> parser) {
         JsonNode value = object.path(name);
         if (!value.isArray() && !value.isMissingNode()) {
             throw HttpErrors.createInvalid("%s=%s must be an array of strings".formatted(name, value));
         }
         return value.valueStream()
-                .map(element -> Bytes.ofUtf8(getText(name, element)))
+                .map(element -> Parameters.parseValue(name, getText(name, element), parser))
                 .toList();
     }
 

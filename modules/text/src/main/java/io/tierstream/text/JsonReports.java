@@ -1,5 +1,6 @@
 package io.tierstream.text;
 
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.client.GroupDescription;
 import io.tierstream.client.KafkaGroupDescription;
 import io.tierstream.client.StreamDescription;
@@ -56,6 +57,8 @@ public final class JsonReports {
         fields.put("retention_bytes", stream.config().retentionBytes());
         fields.put("quota_bytes_per_s", stream.config().quotaBytesPerSecond());
         fields.put("priority", JsonText.formatConstant(stream.config().priority()));
+        fields.put("columns", stream.config().columns().stream().map(DeclaredColumn::toString).toList());
+        fields.put("storage", JsonText.formatConstant(stream.config().storage()));
         return fields;
     }
 

@@ -1,5 +1,7 @@
 package io.tierstream.controller.state;
 
+import io.tierstream.protocol.model.Storage;
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.message.ClockMessage.ClusterTime;
@@ -87,7 +89,7 @@ public sealed interface Command {
             @Nullable Long retentionBytes,
             @Nullable Long quotaBytesPerSecond,
             @Since(3) long streamId,
-            @Since(3) long configVersion)
+            @Since(3) long configVersion, @Since(4) List<DeclaredColumn> addedColumns, @Since(4) @Nullable Storage storage)
             implements Command {}
 
     /**

@@ -317,6 +317,7 @@ public final class StreamCatalog {
                 command.quotaBytesPerSecond(), info.config().quotaBytesPerSecond());
         Priority priority =
                 Objects.requireNonNullElse(command.priority(), info.config().priority());
+        StreamConfig columnConfig = Validation.applyColumns(info.config(), command);
 
         var config = new StreamConfig(
                 info.config().routing(),
@@ -325,7 +326,7 @@ public final class StreamCatalog {
                 priority,
                 info.config().partitionCount(),
                 retentionBytes,
-                quota);
+                quota, columnConfig.columns(), columnConfig.storage());
         if (conditional || !config.equals(info.config())) { // An update that changes nothing still fences earlier ones.
             stream.setInfo(
                     new StreamInfo(info.streamId(), info.name(), config, info.configVersion() + 1, info.nonce()));

@@ -1,5 +1,7 @@
 package io.tierstream.controller.state;
 
+import java.util.Objects;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
@@ -56,6 +58,15 @@ public final class Validation {
         checkSetting("retentionMillis", change.retentionMillis(), 0);
         checkSetting("retentionBytes", change.retentionBytes(), 0);
         checkSetting("quotaBytesPerSecond", change.quotaBytesPerSecond(), 0);
+    }
+
+    /** Returns {@code config} with the columns and the storage of {@code change}. */
+    static StreamConfig applyColumns(StreamConfig config, Command.ChangeStreamConfig change) {
+        try {
+            return config.withColumns(change.addedColumns(), Objects.requireNonNullElse(change.storage(), config.storage()));
+        } catch (IllegalArgumentException exception) {
+            throw createError(String.valueOf(exception.getMessage()));
+        }
     }
 
     private static void checkSetting(String name, @Nullable Long value, long minValue) {

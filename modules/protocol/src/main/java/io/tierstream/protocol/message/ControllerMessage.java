@@ -1,5 +1,7 @@
 package io.tierstream.protocol.message;
 
+import io.tierstream.protocol.model.Storage;
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
@@ -203,7 +205,8 @@ public sealed interface ControllerMessage extends Message {
             @Nullable Long retentionMillis,
             @Nullable Priority priority,
             @Nullable Long retentionBytes,
-            @Nullable Long quotaBytesPerSecond)
+            @Nullable Long quotaBytesPerSecond,
+ List<DeclaredColumn> addedColumns, @Nullable Storage storage)
             implements ControllerMessage {}
 
     /** Lists streams in name order, from the first name after {@code afterName}. The result is {@link Streams}. */

@@ -1,5 +1,9 @@
 package io.tierstream.protocol.model;
 
+import java.util.stream.Stream;
+import java.util.List;
+import io.tierstream.protocol.codec.Since;
+
 /**
  * The settings of a stream. {@code routing} and {@code partitionCount} are fixed at creation.
  *
@@ -8,6 +12,7 @@ package io.tierstream.protocol.model;
  * @param partitionCount 0 unless {@code routing} is {@code PARTITIONED}
  * @param retentionBytes the stored size of the newest events beyond which older ones expire at any age, or 0
  * @param quotaBytesPerSecond the append rate beyond which writers are delayed, or 0 for no limit
+ * @param columns in order of declaration. They can be added, but not changed or removed.
  */
 public record StreamConfig(
         Routing routing,
@@ -16,8 +21,16 @@ public record StreamConfig(
         Priority priority,
         int partitionCount,
         long retentionBytes,
-        long quotaBytesPerSecond) {
+        long quotaBytesPerSecond,
+        @Since(4) List<DeclaredColumn> columns,
+        @Since(4) Storage storage) {
     public static final StreamConfig DEFAULT = new StreamConfig(Routing.ORDERED, 4_000_000, 0, Priority.NORMAL);
+
+    /** Creates the settings of a stream without declared columns. */
+    public StreamConfig(Routing routing, long segmentTargetBytesPerSecond, long retentionMillis, Priority priority,
+            int partitionCount, long retentionBytes, long quotaBytesPerSecond) {
+        this(routing, segmentTargetBytesPerSecond, retentionMillis, priority, partitionCount, retentionBytes, quotaBytesPerSecond, List.of(), Storage.ROWS);
+    }
 
     /** Creates the settings of a stream that is not partitioned. */
     public StreamConfig(Routing routing, long segmentTargetBytesPerSecond, long retentionMillis, Priority priority) {
@@ -27,7 +40,7 @@ public record StreamConfig(
     /** Returns these settings with other limits on the age and the size of the retained events; 0 means no limit. */
     public StreamConfig withRetention(long millis, long bytes) {
         return new StreamConfig(
-                routing, segmentTargetBytesPerSecond, millis, priority, partitionCount, bytes, quotaBytesPerSecond);
+                routing, segmentTargetBytesPerSecond, millis, priority, partitionCount, bytes, quotaBytesPerSecond, columns, storage);
     }
 
     /** Returns these settings with {@code PARTITIONED} routing. */
@@ -39,7 +52,7 @@ public record StreamConfig(
                 priority,
                 count,
                 retentionBytes,
-                quotaBytesPerSecond);
+                quotaBytesPerSecond, columns, storage);
     }
 
     /** Returns these settings with another append rate quota; 0 means no limit. */
@@ -51,7 +64,13 @@ public record StreamConfig(
                 priority,
                 partitionCount,
                 retentionBytes,
-                bytesPerSecond);
+                bytesPerSecond, columns, storage);
+    }
+
+    /** Returns these settings with {@code newStorage}, and with those of {@code addedColumns} that they lack. */
+    public StreamConfig withColumns(List<DeclaredColumn> addedColumns, Storage newStorage) {
+        return new StreamConfig(routing, segmentTargetBytesPerSecond, retentionMillis, priority, partitionCount, retentionBytes, quotaBytesPerSecond,
+                Stream.concat(columns.stream(), addedColumns.stream()).distinct().toList(), newStorage);
     }
 
     public boolean isPartitioned() {
@@ -59,6 +78,8 @@ public record StreamConfig(
     }
 
     public StreamConfig {
+        columns = List.copyOf(columns);
+        DeclaredColumn.checkColumns(columns);
         if (routing == Routing.PARTITIONED
                 ? partitionCount < 1 || partitionCount > Partitions.MAX_COUNT
                 : partitionCount != 0) {
