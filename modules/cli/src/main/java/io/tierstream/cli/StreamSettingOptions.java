@@ -2,16 +2,16 @@ package io.tierstream.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.tierstream.protocol.model.Storage;
-import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.client.StreamUpdate;
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -56,12 +56,19 @@ final class StreamSettingOptions {
     @Nullable
     Long quotaBytesPerSecond;
 
-    @Option(names = "--column", paramLabel = "COLUMN:TYPE=JSON_POINTER", converter = Converters.Column.class,
-            description = "Add a typed table column for a field of JSON values, such as speed:double=/gps/speed. TYPE is boolean, long, double, string or timestamp. Repeatable.")
+    @Option(
+            names = "--column",
+            paramLabel = "COLUMN:TYPE=JSON_POINTER",
+            converter = Converters.Column.class,
+            description =
+                    "Add a typed table column for a field of JSON values, such as speed:double=/gps/speed. TYPE is boolean, long, double, string or timestamp. Repeatable.")
     List<DeclaredColumn> columns = new ArrayList<>();
 
-    @Option(names = "--storage", paramLabel = "rows|columns",
-            description = "With columns, JSON values are tiered field by field in fewer bytes, and SQL sees only the declared columns. Initially rows.")
+    @Option(
+            names = "--storage",
+            paramLabel = "rows|columns",
+            description =
+                    "With columns, JSON values are tiered field by field in fewer bytes, and SQL sees only the declared columns. Initially rows.")
     @Nullable
     Storage storage;
 
@@ -74,7 +81,9 @@ final class StreamSettingOptions {
                 retention == null ? null : retention.toMillis(),
                 priority,
                 retentionBytes,
-                quotaBytesPerSecond, columns, storage);
+                quotaBytesPerSecond,
+                columns,
+                storage);
     }
 
     StreamConfig createConfig(Routing routing, @Nullable Integer partitionCount) {

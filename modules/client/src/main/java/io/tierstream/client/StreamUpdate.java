@@ -2,12 +2,12 @@ package io.tierstream.client;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.List;
-import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +20,24 @@ public record StreamUpdate(
         @Nullable Long retentionMillis,
         @Nullable Priority priority,
         @Nullable Long retentionBytes,
-        @Nullable Long quotaBytesPerSecond, List<DeclaredColumn> addedColumns, @Nullable Storage storage) {
+        @Nullable Long quotaBytesPerSecond,
+        List<DeclaredColumn> addedColumns,
+        @Nullable Storage storage) {
     /** Creates an update that keeps the columns and the storage. */
-    public StreamUpdate(@Nullable Long segmentTargetBytesPerSecond, @Nullable Long retentionMillis, @Nullable Priority priority,
-            @Nullable Long retentionBytes, @Nullable Long quotaBytesPerSecond) {
-        this(segmentTargetBytesPerSecond, retentionMillis, priority, retentionBytes, quotaBytesPerSecond, List.of(), null);
+    public StreamUpdate(
+            @Nullable Long segmentTargetBytesPerSecond,
+            @Nullable Long retentionMillis,
+            @Nullable Priority priority,
+            @Nullable Long retentionBytes,
+            @Nullable Long quotaBytesPerSecond) {
+        this(
+                segmentTargetBytesPerSecond,
+                retentionMillis,
+                priority,
+                retentionBytes,
+                quotaBytesPerSecond,
+                List.of(),
+                null);
     }
 
     /** Creates an update that keeps the size limit and the quota. */
@@ -37,12 +50,13 @@ public record StreamUpdate(
     public StreamConfig createConfig(Routing routing, int partitionCount) {
         StreamConfig defaults = StreamConfig.DEFAULT;
         return new StreamConfig(
-                routing,
-                requireNonNullElse(segmentTargetBytesPerSecond, defaults.segmentTargetBytesPerSecond()),
-                requireNonNullElse(retentionMillis, defaults.retentionMillis()),
-                requireNonNullElse(priority, defaults.priority()),
-                partitionCount,
-                requireNonNullElse(retentionBytes, defaults.retentionBytes()),
-                requireNonNullElse(quotaBytesPerSecond, defaults.quotaBytesPerSecond())).withColumns(addedColumns, requireNonNullElse(storage, defaults.storage()));
+                        routing,
+                        requireNonNullElse(segmentTargetBytesPerSecond, defaults.segmentTargetBytesPerSecond()),
+                        requireNonNullElse(retentionMillis, defaults.retentionMillis()),
+                        requireNonNullElse(priority, defaults.priority()),
+                        partitionCount,
+                        requireNonNullElse(retentionBytes, defaults.retentionBytes()),
+                        requireNonNullElse(quotaBytesPerSecond, defaults.quotaBytesPerSecond()))
+                .withColumns(addedColumns, requireNonNullElse(storage, defaults.storage()));
     }
 }

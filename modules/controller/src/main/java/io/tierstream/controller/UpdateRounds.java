@@ -116,6 +116,8 @@ final class UpdateRounds {
                 request.retentionBytes(),
                 request.quotaBytesPerSecond(),
                 request.streamId(),
-                configVersion, request.addedColumns(), request.storage());
+                configVersion,
+                request.addedColumns(),
+                request.storage());
     }
 }

@@ -212,7 +212,9 @@ final class TestCluster {
                 retentionMillis,
                 null,
                 null,
-                null, List.of(), null);
+                null,
+                List.of(),
+                null);
     }
 
     Layout getLayout(String name) {

@@ -81,7 +81,9 @@ class UpdateRoundsTest {
                 retentionMillis,
                 null,
                 null,
-                null, List.of(), null));
+                null,
+                List.of(),
+                null));
     }
 
     private long fetchRetentionMillis() {

@@ -2,8 +2,6 @@ package io.tierstream.http;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.tierstream.protocol.model.Storage;
-import io.tierstream.protocol.model.DeclaredColumn;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tierstream.client.StreamUpdate;
@@ -15,9 +13,11 @@ import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.ListStreams;
 import io.tierstream.protocol.message.ControllerMessage.Streams;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.text.JsonReports;
@@ -33,8 +33,14 @@ import java.util.stream.Stream;
 
 /** Serves the routes whose request and response are one JSON object each. */
 final class AdminHandler implements RequestHandler {
-    private static final List<String> UPDATE_FIELDS =
-            List.of("segment_target_bytes_per_s", "retention_ms", "retention_bytes", "quota_bytes_per_s", "priority", "columns", "storage");
+    private static final List<String> UPDATE_FIELDS = List.of(
+            "segment_target_bytes_per_s",
+            "retention_ms",
+            "retention_bytes",
+            "quota_bytes_per_s",
+            "priority",
+            "columns",
+            "storage");
     private static final List<String> CREATE_FIELDS = Stream.concat(
                     Stream.of("routing", "partition_count", "split_at"), UPDATE_FIELDS.stream())
             .toList();
@@ -181,7 +187,8 @@ final class AdminHandler implements RequestHandler {
                 json.findValue("priority", Parameters.createConstantParser(Priority.class)),
                 json.findInteger("retention_bytes", 0, Long.MAX_VALUE),
                 json.findInteger("quota_bytes_per_s", 0, Long.MAX_VALUE),
- json.getValues("columns", DeclaredColumn::parseDeclaration), json.findValue("storage", Parameters.createConstantParser(Storage.class)));
+                json.getValues("columns", DeclaredColumn::parseDeclaration),
+                json.findValue("storage", Parameters.createConstantParser(Storage.class)));
     }
 
     private static StreamConfig parseConfig(JsonBody json) {

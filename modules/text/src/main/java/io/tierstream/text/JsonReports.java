@@ -1,6 +1,5 @@
 package io.tierstream.text;
 
-import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.client.GroupDescription;
 import io.tierstream.client.KafkaGroupDescription;
 import io.tierstream.client.StreamDescription;
@@ -11,6 +10,7 @@ import io.tierstream.protocol.message.GroupMessage.MemberInfo;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
@@ -57,7 +57,9 @@ public final class JsonReports {
         fields.put("retention_bytes", stream.config().retentionBytes());
         fields.put("quota_bytes_per_s", stream.config().quotaBytesPerSecond());
         fields.put("priority", JsonText.formatConstant(stream.config().priority()));
-        fields.put("columns", stream.config().columns().stream().map(DeclaredColumn::toString).toList());
+        fields.put(
+                "columns",
+                stream.config().columns().stream().map(DeclaredColumn::toString).toList());
         fields.put("storage", JsonText.formatConstant(stream.config().storage()));
         return fields;
     }

@@ -119,7 +119,9 @@ public final class AdminOperations {
                 update.retentionMillis(),
                 update.priority(),
                 update.retentionBytes(),
-                update.quotaBytesPerSecond(), update.addedColumns(), update.storage());
+                update.quotaBytesPerSecond(),
+                update.addedColumns(),
+                update.storage());
         return cluster.callController(request, Layout.class)
                 .exceptionallyCompose(error -> Failures.unwrapError(error).getCode() == ErrorCode.FENCED
                         // The first id stays, so that the controller refuses to change a recreated stream.

@@ -1,7 +1,5 @@
 package io.tierstream.controller.state;
 
-import io.tierstream.protocol.model.Storage;
-import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.message.ClockMessage.ClusterTime;
@@ -11,11 +9,13 @@ import io.tierstream.protocol.message.RestoreMessage.BeginRestore;
 import io.tierstream.protocol.message.RestoreMessage.StageLayoutPart;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.Permission;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.TokenTable;
 import java.util.List;
@@ -89,7 +89,9 @@ public sealed interface Command {
             @Nullable Long retentionBytes,
             @Nullable Long quotaBytesPerSecond,
             @Since(3) long streamId,
-            @Since(3) long configVersion, @Since(4) List<DeclaredColumn> addedColumns, @Since(4) @Nullable Storage storage)
+            @Since(3) long configVersion,
+            @Since(4) List<DeclaredColumn> addedColumns,
+            @Since(4) @Nullable Storage storage)
             implements Command {}
 
     /**

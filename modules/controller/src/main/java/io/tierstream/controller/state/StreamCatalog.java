@@ -326,7 +326,9 @@ public final class StreamCatalog {
                 priority,
                 info.config().partitionCount(),
                 retentionBytes,
-                quota, columnConfig.columns(), columnConfig.storage());
+                quota,
+                columnConfig.columns(),
+                columnConfig.storage());
         if (conditional || !config.equals(info.config())) { // An update that changes nothing still fences earlier ones.
             stream.setInfo(
                     new StreamInfo(info.streamId(), info.name(), config, info.configVersion() + 1, info.nonce()));

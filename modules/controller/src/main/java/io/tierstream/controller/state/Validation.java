@@ -1,16 +1,16 @@
 package io.tierstream.controller.state;
 
-import java.util.Objects;
-import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +63,8 @@ public final class Validation {
     /** Returns {@code config} with the columns and the storage of {@code change}. */
     static StreamConfig applyColumns(StreamConfig config, Command.ChangeStreamConfig change) {
         try {
-            return config.withColumns(change.addedColumns(), Objects.requireNonNullElse(change.storage(), config.storage()));
+            return config.withColumns(
+                    change.addedColumns(), Objects.requireNonNullElse(change.storage(), config.storage()));
         } catch (IllegalArgumentException exception) {
             throw createError(String.valueOf(exception.getMessage()));
         }

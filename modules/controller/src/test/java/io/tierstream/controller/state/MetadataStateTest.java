@@ -122,7 +122,9 @@ class MetadataStateTest {
         state.applyCommand(createSalvageCommand(5, 1));
         List<Command> changes = List.of(
                 new Command.ApplyOnce(
-                        1, new Command.ChangeStreamConfig("fleet", null, 60_000L, null, null, null, 0, 0, List.of(), null)),
+                        1,
+                        new Command.ChangeStreamConfig(
+                                "fleet", null, 60_000L, null, null, null, 0, 0, List.of(), null)),
                 new Command.AdvanceStart(5, 1000, null, null),
                 new Command.RemoveStream("orders", 6));
 
@@ -141,7 +143,8 @@ class MetadataStateTest {
             }
             state.applyCommand(createSalvageCommand(5, 1));
             state.applyCommand(new Command.FinishStreamListing(2));
-            state.applyCommand(new Command.ChangeStreamConfig("fleet", null, 60_000L, null, null, null, 0, 0, List.of(), null));
+            state.applyCommand(
+                    new Command.ChangeStreamConfig("fleet", null, 60_000L, null, null, null, 0, 0, List.of(), null));
 
             state.applyCommand(createSalvageCommand(5, 9));
 
@@ -322,7 +325,9 @@ class MetadataStateTest {
             case 3 ->
                 new Command.AddStream(
                         random.nextInt(2), name, StreamConfig.DEFAULT, drawSuccessors(Bytes.EMPTY, random), 1);
-            case 4 -> new Command.ChangeStreamConfig(name, random.nextLong(3), null, Priority.HIGH, null, null, 0, 0, List.of(), null);
+            case 4 ->
+                new Command.ChangeStreamConfig(
+                        name, random.nextLong(3), null, Priority.HIGH, null, null, 0, 0, List.of(), null);
             default -> new Command.IncrementSessionEpoch();
         };
     }

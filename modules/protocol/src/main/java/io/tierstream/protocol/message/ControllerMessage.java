@@ -1,18 +1,18 @@
 package io.tierstream.protocol.message;
 
-import io.tierstream.protocol.model.Storage;
-import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.Extent;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.RaftVoter;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WorkReport;
@@ -206,7 +206,8 @@ public sealed interface ControllerMessage extends Message {
             @Nullable Priority priority,
             @Nullable Long retentionBytes,
             @Nullable Long quotaBytesPerSecond,
- List<DeclaredColumn> addedColumns, @Nullable Storage storage)
+            List<DeclaredColumn> addedColumns,
+            @Nullable Storage storage)
             implements ControllerMessage {}
 
     /** Lists streams in name order, from the first name after {@code afterName}. The result is {@link Streams}. */

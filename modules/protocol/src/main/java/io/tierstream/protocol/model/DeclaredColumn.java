@@ -22,10 +22,11 @@ public record DeclaredColumn(String name, Type type, List<String> path) {
     private static final Pattern INVALID_ESCAPE = Pattern.compile("~(?![01])");
 
     /** The other columns of chunks, tables and views, and the partition fields of tables. */
-    private static final Set<String> RESERVED_NAMES = Set.of(("stream segment_id event_offset key value value_bytes headers"
-                    + " append_time event_time decode_status append_hour append_day append_month append_year"
-                    + " _file _pos _deleted _spec_id _partition _row_id _last_updated_sequence_number")
-            .split(" "));
+    private static final Set<String> RESERVED_NAMES =
+            Set.of(("stream segment_id event_offset key value value_bytes headers"
+                            + " append_time event_time decode_status append_hour append_day append_month append_year"
+                            + " _file _pos _deleted _spec_id _partition _row_id _last_updated_sequence_number")
+                    .split(" "));
 
     /** Encoded by ordinal. */
     public enum Type {

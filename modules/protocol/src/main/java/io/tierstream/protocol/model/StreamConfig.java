@@ -1,8 +1,8 @@
 package io.tierstream.protocol.model;
 
-import java.util.stream.Stream;
-import java.util.List;
 import io.tierstream.protocol.codec.Since;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The settings of a stream. {@code routing} and {@code partitionCount} are fixed at creation.
@@ -27,9 +27,24 @@ public record StreamConfig(
     public static final StreamConfig DEFAULT = new StreamConfig(Routing.ORDERED, 4_000_000, 0, Priority.NORMAL);
 
     /** Creates the settings of a stream without declared columns. */
-    public StreamConfig(Routing routing, long segmentTargetBytesPerSecond, long retentionMillis, Priority priority,
-            int partitionCount, long retentionBytes, long quotaBytesPerSecond) {
-        this(routing, segmentTargetBytesPerSecond, retentionMillis, priority, partitionCount, retentionBytes, quotaBytesPerSecond, List.of(), Storage.ROWS);
+    public StreamConfig(
+            Routing routing,
+            long segmentTargetBytesPerSecond,
+            long retentionMillis,
+            Priority priority,
+            int partitionCount,
+            long retentionBytes,
+            long quotaBytesPerSecond) {
+        this(
+                routing,
+                segmentTargetBytesPerSecond,
+                retentionMillis,
+                priority,
+                partitionCount,
+                retentionBytes,
+                quotaBytesPerSecond,
+                List.of(),
+                Storage.ROWS);
     }
 
     /** Creates the settings of a stream that is not partitioned. */
@@ -40,7 +55,15 @@ public record StreamConfig(
     /** Returns these settings with other limits on the age and the size of the retained events; 0 means no limit. */
     public StreamConfig withRetention(long millis, long bytes) {
         return new StreamConfig(
-                routing, segmentTargetBytesPerSecond, millis, priority, partitionCount, bytes, quotaBytesPerSecond, columns, storage);
+                routing,
+                segmentTargetBytesPerSecond,
+                millis,
+                priority,
+                partitionCount,
+                bytes,
+                quotaBytesPerSecond,
+                columns,
+                storage);
     }
 
     /** Returns these settings with {@code PARTITIONED} routing. */
@@ -52,7 +75,9 @@ public record StreamConfig(
                 priority,
                 count,
                 retentionBytes,
-                quotaBytesPerSecond, columns, storage);
+                quotaBytesPerSecond,
+                columns,
+                storage);
     }
 
     /** Returns these settings with another append rate quota; 0 means no limit. */
@@ -64,13 +89,25 @@ public record StreamConfig(
                 priority,
                 partitionCount,
                 retentionBytes,
-                bytesPerSecond, columns, storage);
+                bytesPerSecond,
+                columns,
+                storage);
     }
 
     /** Returns these settings with {@code newStorage}, and with those of {@code addedColumns} that they lack. */
     public StreamConfig withColumns(List<DeclaredColumn> addedColumns, Storage newStorage) {
-        return new StreamConfig(routing, segmentTargetBytesPerSecond, retentionMillis, priority, partitionCount, retentionBytes, quotaBytesPerSecond,
-                Stream.concat(columns.stream(), addedColumns.stream()).distinct().toList(), newStorage);
+        return new StreamConfig(
+                routing,
+                segmentTargetBytesPerSecond,
+                retentionMillis,
+                priority,
+                partitionCount,
+                retentionBytes,
+                quotaBytesPerSecond,
+                Stream.concat(columns.stream(), addedColumns.stream())
+                        .distinct()
+                        .toList(),
+                newStorage);
     }
 
     public boolean isPartitioned() {

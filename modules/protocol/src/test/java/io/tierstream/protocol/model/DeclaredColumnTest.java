@@ -31,7 +31,9 @@ class DeclaredColumnTest {
         "Event_Time:long=/a, reserved"
     })
     void rejectsInvalidDeclaration(String declaration, String expectedMessage) {
-        assertThatIllegalArgumentException().isThrownBy(() -> parseDeclaration(declaration)).withMessageContaining(expectedMessage);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parseDeclaration(declaration))
+                .withMessageContaining(expectedMessage);
     }
 
     @Test
@@ -40,19 +42,27 @@ class DeclaredColumnTest {
 
         assertThat(config.columns()).extracting(DeclaredColumn::name).containsExactly("b", "a");
         for (String change : List.of("b:double=/b", "B:long=/c", "c:long=/b")) {
-            assertThatIllegalArgumentException().isThrownBy(() -> addColumns(config, change)).withMessageContaining("b:long=/b");
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> addColumns(config, change))
+                    .withMessageContaining("b:long=/b");
         }
     }
 
     @Test
     void limitsColumnCount() {
-        StreamConfig full = addColumns(StreamConfig.DEFAULT, IntStream.range(0, DeclaredColumn.MAX_COUNT)
-                .mapToObj(index -> "c" + index + ":long=/" + index).toArray(String[]::new));
+        StreamConfig full = addColumns(
+                StreamConfig.DEFAULT,
+                IntStream.range(0, DeclaredColumn.MAX_COUNT)
+                        .mapToObj(index -> "c" + index + ":long=/" + index)
+                        .toArray(String[]::new));
 
-        assertThatIllegalArgumentException().isThrownBy(() -> addColumns(full, "a:long=/a")).withMessageContaining("columnCount=129");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> addColumns(full, "a:long=/a"))
+                .withMessageContaining("columnCount=129");
     }
 
     private static StreamConfig addColumns(StreamConfig config, String... declarations) {
-        return config.withColumns(Stream.of(declarations).map(DeclaredColumn::parseDeclaration).toList(), Storage.ROWS);
+        return config.withColumns(
+                Stream.of(declarations).map(DeclaredColumn::parseDeclaration).toList(), Storage.ROWS);
     }
 }
