@@ -72,7 +72,7 @@ class ContainerRightsTest extends StoreFixture {
     }
 
     @Test
-    void refusesAQueuedBatchWhoseForeignSegmentIsCreatedMeanwhile() {
+    void refusesABatchWhoseForeignSegmentIsCreatedAfterItsFirstAttempt() {
         node.setMaxWorkerDelayNanos(Duration.ofMillis(20).toNanos());
         TestConnection controller = connect();
         TestConnection writer = connect(OTHER_WRITER).openWriter(SESSION);
@@ -85,7 +85,15 @@ class ContainerRightsTest extends StoreFixture {
 
             assertThat(connect().subscribe(id, 0, UNLIMITED_CREDIT).getEvents()).isEmpty();
         }
-        assertThat(writer.getRefusals()).anyMatch(refusal -> refusal.failure().code() == ErrorCode.PERMISSION_DENIED);
+        writer.send(new Append(encodePackedBatch(10)));
+
+        assertThat(writer.getRefusals())
+                .hasSize(20)
+                .allMatch(refusal -> refusal.failure().code() == ErrorCode.SEGMENT_NOT_READY);
+        assertThat(writer.received.getMessages(Failure.class))
+                .extracting(Failure::code)
+                .containsExactly(ErrorCode.PERMISSION_DENIED);
+        assertThat(readEvents(10)).isEmpty();
     }
 
     @Test

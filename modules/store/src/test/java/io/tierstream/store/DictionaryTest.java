@@ -1,5 +1,7 @@
 package io.tierstream.store;
 
+import io.tierstream.chunk.SliceReader;
+import io.tierstream.chunk.DecodedSlice;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -117,7 +119,7 @@ class DictionaryTest extends StoreFixture {
         }
         world.runFor(Duration.ofSeconds(5));
 
-        // The burst exceeds both the queue of requests to unpack and the journal.
+        // The burst exceeds the journal.
         assertThat(writer.getRefusals())
                 .hasSizeLessThan(700)
                 .allMatch(refusal -> refusal.failure().code() == ErrorCode.THROTTLED);
@@ -160,17 +162,30 @@ class DictionaryTest extends StoreFixture {
     }
 
     @Test
-    void storesNothingOfABatchThatCannotBeUnpacked() {
-        TestConnection shortDictionary = openWriter(SESSION, Bytes.ofUtf8("too short for the matches"));
-        shortDictionary.send(new Append(encodeBatch(ROOT, 1, 0, TEMPLATE, DICTIONARY)));
+    void returnsTheSameBytesFromEveryTierForAFrameThatCannotBeUnpacked() {
+        TestConnection tailReader = connect().subscribe(ROOT, 0, UNLIMITED_CREDIT);
+        ByteBuf batch = encodeBatch(ROOT, 1, 0, TEMPLATE, DICTIONARY);
+        openWriter(SESSION, Bytes.ofUtf8("too short for the matches")).send(new Append(batch));
+        List<String> tailValues = tailReader.getEvents();
+
+        startNextEpoch();
+        List<String> recoveredValues = readEvents(ROOT);
+        flushStream();
+
+        assertThat(tailValues).hasSize(EVENT_COUNT).allMatch(value -> value.endsWith("\0"));
+        assertThat(recoveredValues).isEqualTo(tailValues);
+        Slice slice = connect().subscribe(ROOT, 0, UNLIMITED_CREDIT).received.getMessages(TieredSlices.class).getFirst().slices().getFirst();
+        DecodedSlice tiered = SliceReader.decodeSlice(slice, Unpooled.wrappedBuffer(bucket.findObject(slice.objectKey()), (int) slice.byteOffset(), slice.byteLength()));
+        assertThat(IntStream.range(0, EVENT_COUNT).mapToObj(index -> new String(tiered.getValue(index), UTF_8).strip())).isEqualTo(tailValues);
+    }
+
+    @Test
+    void storesNothingOfABatchWithAnExcessivePlainLength() {
         TestConnection excessiveLength = openWriter(SESSION, DICTIONARY);
         ByteBuf batch = encodeBatch(ROOT, 2, 0, TEMPLATE, DICTIONARY);
         int valueIndex = EventRecord.getValueIndex(batch, AppendBatch.getRecordsIndex(batch, 0));
         excessiveLength.send(new Append(batch.setShort(valueIndex + 1, PackedValue.MAX_PLAIN_BYTES)));
 
-        assertThat(shortDictionary.getRefusals())
-                .extracting(refusal -> refusal.failure().code())
-                .containsExactly(ErrorCode.INVALID_ARGUMENT);
         assertThat(excessiveLength.received.getMessages(Failure.class))
                 .singleElement()
                 .asString()

@@ -49,6 +49,12 @@ public final class EventBlock {
         return Fields.getInt(buffer, index);
     }
 
+    /** Returns the length of the block's records with plain values. */
+    public static int computeRecordBytes(ByteBuf buffer, int index) {
+        int length = getLength(buffer, index);
+        return length - HEADER_BYTES + PackedRecords.computeGrowth(buffer, getRecordsIndex(index), index + length);
+    }
+
     /** Sets the length of the block, so that it ends at {@code endIndex}. */
     public static void setEndIndex(ByteBuf buffer, int index, int endIndex) {
         buffer.setInt(index, endIndex - index);

@@ -61,11 +61,6 @@ public final class AppendConnection implements InputGate.Input {
     private List<Duplicates> duplicates = List.of();
     private long batchCount;
 
-    /** The requests in the {@link UnpackQueue}, which later ones must not overtake. */
-    private int queuedRequestCount;
-
-    private boolean queueFull;
-    private boolean gatePaused;
     private boolean closed;
     private long pauseChangeNanos;
 
@@ -104,7 +99,8 @@ public final class AppendConnection implements InputGate.Input {
                 getSession(writerHandle).dictionarySerialNumber = service.addDictionary(dictionary);
             case Append(ByteBuf payload) -> {
                 ByteBuf batches = FlatBuffer.borrowView(payload);
-                service.handleRequest(this, batches, AppendBatch.validateAll(batches), estimateArrivalNanos());
+                AppendBatch.validateAll(batches);
+                service.handleRequest(this, batches, estimateArrivalNanos());
             }
             case CompressedAppend compressed -> {
                 Append append = compressed.decompressBatches();
@@ -122,25 +118,6 @@ public final class AppendConnection implements InputGate.Input {
     public void close() {
         closed = true;
         service.removeConnection(this);
-    }
-
-    boolean hasQueuedRequest() {
-        return queuedRequestCount > 0;
-    }
-
-    void addQueuedRequest() {
-        queuedRequestCount++;
-    }
-
-    /** Returns whether the connection is still open. */
-    boolean removeQueuedRequest() {
-        queuedRequestCount--;
-        return !closed;
-    }
-
-    void setQueueFull(boolean full) {
-        queueFull = full;
-        connection.setReadPaused(gatePaused || queueFull);
     }
 
     WriterHandle getSession(int writerHandle) {
@@ -188,8 +165,7 @@ public final class AppendConnection implements InputGate.Input {
 
     @Override
     public void setReadPaused(boolean paused) {
-        gatePaused = paused;
-        connection.setReadPaused(gatePaused || queueFull);
+        connection.setReadPaused(paused);
         long nowNanos = service.getNanos();
         pausedNanos = paused ? 0 : nowNanos - pauseChangeNanos;
         pauseChangeNanos = nowNanos;

@@ -1,5 +1,9 @@
 package io.tierstream.store.append;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.event.PackedRecords;
+import io.tierstream.store.log.LoggedDictionary;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.event.AppendBatch;
@@ -20,7 +24,6 @@ import io.tierstream.store.log.AcceptedEvents;
 import io.tierstream.store.log.AppendClock;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.LoggedSession;
-import io.tierstream.store.log.PackedSource;
 import io.tierstream.store.state.KeyScanner;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.SegmentWriter;
@@ -59,6 +62,9 @@ public final class AppendService {
     private static final Failure OUT_OF_ORDER =
             new Failure(ErrorCode.OUT_OF_ORDER, "the batch does not follow the last accepted batch of its attempt");
 
+    private static final Failure UNKNOWN_DICTIONARY =
+            new Failure(ErrorCode.UNKNOWN_DICTIONARY, "the writer's dictionary is not set, or has been evicted");
+
     private final ContainerContext context;
     private final LoadMeter loadMeter;
     private final AppendClock clock;
@@ -72,7 +78,6 @@ public final class AppendService {
     private final KeyScanner scanner = new KeyScanner();
     private final InputGate gate;
     private final LongConsumer hourListener;
-    private final UnpackQueue unpackQueue;
     private final Map<Long, Set<AppendConnection>> connectionsByAwaitedSegment = new TreeMap<>();
     private long nowNanos;
     private long appendTimeMicros;
@@ -87,7 +92,7 @@ public final class AppendService {
 
     /** The batch at {@code index} of {@code buffer}, which has passed every check but may hold duplicates. */
     private record AcceptedBatch(
-            LoggedSession session, Segment segment, SegmentWriter writer, ByteBuf buffer, int index) {}
+            LoggedSession session, Segment segment, SegmentWriter writer, ByteBuf buffer, int index, @Nullable LoggedDictionary dictionary) {}
 
     /** {@code hourListener} gets the start of each hour of append time, before the first append in it. */
     public AppendService(
@@ -103,7 +108,6 @@ public final class AppendService {
         this.context = context;
         this.gate = new InputGate(context, steadyRates);
         this.loadMeter = loadMeter;
-        this.unpackQueue = new UnpackQueue(context.loop(), this, dictionaries);
         this.clock = context.clock();
         this.throttle = new AppendThrottle(context, backlogMemory);
         this.throttleNotifier = new ThrottleNotifier(context, throttle, loadMeter);
@@ -116,7 +120,6 @@ public final class AppendService {
     public void close() {
         admission.close();
         throttle.close();
-        unpackQueue.close();
     }
 
     public AppendConnection createConnection(Connection connection) {
@@ -222,27 +225,13 @@ public final class AppendService {
         return dictionaries.addDictionary(dictionary);
     }
 
-    /** Handles a validated request, which unpacking lengthens by {@code growthBytes}. */
-    void handleRequest(AppendConnection connection, ByteBuf batches, int growthBytes, long arrivalNanos) {
-        if (growthBytes > 0 || connection.hasQueuedRequest()) {
-            unpackQueue.addRequest(connection, batches, growthBytes, arrivalNanos);
-            return;
-        }
+    /** Handles a validated request, and queues its result. */
+    void handleRequest(AppendConnection connection, ByteBuf batches, long arrivalNanos) {
         beginRequest();
         int endIndex = batches.writerIndex();
         for (int index = batches.readerIndex(); index < endIndex; index = AppendBatch.getEndIndex(batches, index)) {
-            appendBatch(
-                    connection,
-                    connection.getSession(AppendBatch.getWriterHandle(batches, index)),
-                    batches,
-                    index,
-                    null);
+            appendBatch(connection, connection.getSession(AppendBatch.getWriterHandle(batches, index)), batches, index);
         }
-        finishRequest(connection, arrivalNanos);
-    }
-
-    /** Ends the request of the last {@link #beginRequest}, and queues its result. */
-    void finishRequest(AppendConnection connection, long arrivalNanos) {
         gate.recordRequest(
                 connection, lastStreamId, context.writer().getUncommittedBytes() - requestStartBytes, nowNanos);
         connection.queueResult(arrivalNanos);
@@ -269,17 +258,19 @@ public final class AppendService {
         }
     }
 
-    /** Handles the plain batch at {@code index}. {@code source} is the form in which it arrived, if that was packed. */
-    void appendBatch(
-            AppendConnection connection,
-            WriterHandle handle,
-            ByteBuf batches,
-            int index,
-            @Nullable PackedSource source) {
+    private void appendBatch(AppendConnection connection, WriterHandle handle, ByteBuf batches, int index) {
+        int recordsIndex = AppendBatch.getRecordsIndex(batches, index);
+        int endIndex = AppendBatch.getEndIndex(batches, index);
+        int growthBytes = PackedRecords.computeGrowth(batches, recordsIndex, endIndex);
+        LoggedDictionary dictionary = growthBytes == 0 ? null : dictionaries.findDictionary(handle.dictionarySerialNumber);
+        if (growthBytes > 0 && dictionary == null) {
+            connection.refuseBatch(UNKNOWN_DICTIONARY, List.of());
+            return;
+        }
         LoggedSession session = handle.logged;
         long segmentId = AppendBatch.getSegmentId(batches, index);
         Segment segment = context.state().findSegment(segmentId);
-        // The request may have been authorized before its segment existed, and have waited in the unpack queue since.
+        // The request may have been authorized before its segment existed.
         if (segment != null
                 && !connection
                         .getConnection()
@@ -324,7 +315,7 @@ public final class AppendService {
         } else if (writer.getEpoch() > session.getSession().epoch() && !writer.hasEntries()) {
             writer.resetSession(session.getSession()); // The later session's batches were all refused.
         }
-        Failure failure = checkBatch(segment, writer, handle, batches, index);
+        Failure failure = checkBatch(segment, writer, handle, batches, index, growthBytes, dictionary);
         if (failure != null) {
             if (failure.code() == ErrorCode.THROTTLED
                     && throttle.isOverQuota(segment.getStream(), handle.selfThrottledId)) {
@@ -333,8 +324,6 @@ public final class AppendService {
             connection.refuseBatch(failure, List.of());
             return;
         }
-        int recordsIndex = AppendBatch.getRecordsIndex(batches, index);
-        int endIndex = AppendBatch.getEndIndex(batches, index);
         KeyRange addedRange = scanner.findAddedRange(writer, segment.getRouting(), batches, recordsIndex, endIndex);
         if (addedRange != null && !segment.getRange().encloses(addedRange)) {
             String message = "the keys %s are outside the range %s of segmentId=%d"
@@ -351,7 +340,7 @@ public final class AppendService {
         int eventCount = AppendBatch.getEventCount(batches, index);
         if (session.getSession().epoch() > writer.getEpoch()) {
             // Only a new event supersedes. A request that its client has abandoned and repeated has none.
-            if (isStored(new AcceptedBatch(session, segment, writer, batches, index))) {
+            if (isStored(new AcceptedBatch(session, segment, writer, batches, index, dictionary))) {
                 handle.recordDuplicateBatch(segmentId, attempt, counter);
                 connection.acceptBatch(eventCount);
                 return;
@@ -367,10 +356,10 @@ public final class AppendService {
         long firstSequence = AppendBatch.getSequence(batches, index, 0);
         if (writer.mayHaveStored(firstSequence)) {
             connection.acceptBatch(
-                    appendNewEvents(connection, handle, new AcceptedBatch(session, segment, writer, batches, index)));
+                    appendNewEvents(connection, handle, new AcceptedBatch(session, segment, writer, batches, index, dictionary)));
             return;
         }
-        chargeBatch(connection, handle, segment, endIndex - index);
+        chargeBatch(connection, handle, segment, endIndex - index + growthBytes);
         long lastSequence = AppendBatch.getSequence(batches, index, eventCount - 1);
         appendEvents(
                 session,
@@ -380,17 +369,19 @@ public final class AppendService {
                         addedRange,
                         batches,
                         recordsIndex,
-                        endIndex - recordsIndex,
+                        endIndex,
+                        endIndex - recordsIndex + growthBytes,
                         eventCount,
                         lastSequence,
-                        AppendBatch.getSequenceIndex(index, 0)),
-                source);
+                        AppendBatch.getSequenceIndex(index, 0),
+                        dictionary,
+                        null));
         if (counter == 0) {
             writer.absorbEntriesBefore(firstSequence); // An attempt starts at the oldest unacknowledged event.
         }
         connection.acceptBatch(0);
         trainer.recordBatch(
-                connection.getConnection(), handle, segment.getStream().streamId(), batches, index, nowNanos);
+                connection.getConnection(), handle, segment.getStream().streamId(), batches, index, dictionary, nowNanos);
     }
 
     private void chargeBatch(AppendConnection connection, WriterHandle handle, Segment segment, int byteCount) {
@@ -402,7 +393,7 @@ public final class AppendService {
     }
 
     private @Nullable Failure checkBatch(
-            Segment segment, SegmentWriter writer, WriterHandle handle, ByteBuf batches, int index) {
+            Segment segment, SegmentWriter writer, WriterHandle handle, ByteBuf batches, int index, int growthBytes, @Nullable LoggedDictionary dictionary) {
         WriterSession session = handle.logged.getSession();
         if (session.epoch() < writer.getEpoch()) {
             return new Failure(
@@ -431,28 +422,31 @@ public final class AppendService {
         }
         EventDigest digest =
                 session.callerSequences() ? writer.findDigest(AppendBatch.getSequence(batches, index, 0)) : null;
-        if (digest != null && contradictsDigest(digest, batches, index)) {
+        if (digest != null && contradictsDigest(digest, batches, index, dictionary)) {
             return new Failure(
                     ErrorCode.SEQUENCE_REUSED,
                     "writerId=%s has already stored another key or value with sequence=%d; use a new writer id for sequences that start again"
                             .formatted(session.writerId(), digest.sequence()));
         }
         if (!throttle.hasSpaceFor(
-                segment.getStream(), handle.selfThrottledId, AppendBatch.getEndIndex(batches, index) - index)) {
+                segment.getStream(), handle.selfThrottledId, AppendBatch.getEndIndex(batches, index) - index + growthBytes)) {
             return new Failure(ErrorCode.THROTTLED, throttle.describeRefusal(segment.getStream()));
         }
         if (ageSeconds > 0) {
             loadMeter.recordBacklog(
                     segment,
                     AppendBatch.getEventCount(batches, index),
-                    AppendBatch.getEndIndex(batches, index) - AppendBatch.getRecordsIndex(batches, index),
+                    AppendBatch.getEndIndex(batches, index) - AppendBatch.getRecordsIndex(batches, index) + growthBytes,
                     ageSeconds);
         }
         return null;
     }
 
-    /** The record at {@code recordIndex} must have a plain value. */
-    private static EventDigest computeDigest(long sequence, ByteBuf buffer, int recordIndex) {
+    private static EventDigest computeDigest(long sequence, ByteBuf buffer, int recordIndex, @Nullable LoggedDictionary dictionary) {
+        if (dictionary != null) {
+            byte[] record = ByteBufUtil.getBytes(buffer, recordIndex, EventRecord.getLength(buffer, recordIndex));
+            return computeDigest(sequence, Unpooled.wrappedBuffer(PackedRecords.unpackRecord(dictionary.content(), record)), 0, null);
+        }
         int keyChecksum = Checksums.computeChecksum(
                 buffer, EventRecord.getKeyIndex(recordIndex), EventRecord.getKeyLength(buffer, recordIndex));
         int valueChecksum = Checksums.computeChecksum(
@@ -463,12 +457,12 @@ public final class AppendService {
     }
 
     /** Returns whether a batch has the sequence of {@code digest} for another event. */
-    private static boolean contradictsDigest(EventDigest digest, ByteBuf batches, int index) {
+    private static boolean contradictsDigest(EventDigest digest, ByteBuf batches, int index, @Nullable LoggedDictionary dictionary) {
         int recordIndex = AppendBatch.getRecordsIndex(batches, index);
         for (int eventIndex = 0; eventIndex < AppendBatch.getEventCount(batches, index); eventIndex++) {
             long sequence = AppendBatch.getSequence(batches, index, eventIndex);
             if (sequence >= digest.sequence()) {
-                return sequence == digest.sequence() && !digest.equals(computeDigest(sequence, batches, recordIndex));
+                return sequence == digest.sequence() && !digest.equals(computeDigest(sequence, batches, recordIndex, dictionary));
             }
             recordIndex += EventRecord.getLength(batches, recordIndex);
         }
@@ -554,7 +548,7 @@ public final class AppendService {
                 runEventIndex = eventIndex + 1;
                 runRecordIndex = nextRecordIndex;
             } else {
-                newBytes += Long.BYTES + nextRecordIndex - recordIndex;
+                newBytes += Long.BYTES + nextRecordIndex - recordIndex + PackedRecords.computeGrowth(batches, recordIndex, nextRecordIndex);
             }
             recordIndex = nextRecordIndex;
         }
@@ -571,6 +565,7 @@ public final class AppendService {
         if (firstEventIndex == endEventIndex) {
             return;
         }
+        int growthBytes = PackedRecords.computeGrowth(batch.buffer, recordsIndex, endIndex);
         appendEvents(
                 batch.session,
                 new AcceptedEvents(
@@ -580,11 +575,12 @@ public final class AppendService {
                                 batch.writer, batch.segment.getRouting(), batch.buffer, recordsIndex, endIndex),
                         batch.buffer,
                         recordsIndex,
-                        endIndex - recordsIndex,
+                        endIndex,
+                        endIndex - recordsIndex + growthBytes,
                         endEventIndex - firstEventIndex,
                         AppendBatch.getSequence(batch.buffer, batch.index, endEventIndex - 1),
-                        AppendBatch.getSequenceIndex(batch.index, firstEventIndex)),
-                null);
+                        AppendBatch.getSequenceIndex(batch.index, firstEventIndex),
+ growthBytes == 0 ? null : batch.dictionary, null));
     }
 
     /** Returns the append time as of the last {@link #readClocks}. */
@@ -592,9 +588,9 @@ public final class AppendService {
         return appendTimeMicros;
     }
 
-    void appendEvents(LoggedSession session, AcceptedEvents events, @Nullable PackedSource source) {
+    void appendEvents(LoggedSession session, AcceptedEvents events) {
         session.setStamp(session.getSession().isAnonymous() ? stamp : 0);
-        context.writer().appendEvents(session, events, source, appendTimeMicros, nowNanos);
+        context.writer().appendEvents(session, events, appendTimeMicros, nowNanos);
         events.writer().recordStamp(stamp);
         loadMeter.recordEvents(events);
         batchingLevel.recordEvents(events.eventCount(), nowNanos);

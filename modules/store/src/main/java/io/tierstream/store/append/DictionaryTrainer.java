@@ -1,5 +1,7 @@
 package io.tierstream.store.append;
 
+import io.tierstream.protocol.event.PackedRecords;
+import io.tierstream.store.log.LoggedDictionary;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tierstream.protocol.codec.PackedValue;
@@ -73,10 +75,12 @@ final class DictionaryTrainer {
         this.minBytesPerCheck = entryBytes;
     }
 
-    /** Notes the accepted, plain batch at {@code index}, and sends its writer a dictionary that it has not been offered. */
+    /** Notes the accepted batch at {@code index}, whose packed values use {@code dictionary}, and sends its writer a dictionary that it has not been offered. */
     void recordBatch(
-            Connection connection, WriterHandle session, long streamId, ByteBuf batches, int index, long nowNanos) {
-        int batchBytes = AppendBatch.getEndIndex(batches, index) - index;
+            Connection connection, WriterHandle session, long streamId, ByteBuf batches, int index, @Nullable LoggedDictionary dictionary, long nowNanos) {
+        int recordsIndex = AppendBatch.getRecordsIndex(batches, index);
+        int endIndex = AppendBatch.getEndIndex(batches, index);
+        int batchBytes = endIndex - index + PackedRecords.computeGrowth(batches, recordsIndex, endIndex);
         Scope scope = session.scope;
         if (scope == null || scope.removed || scope.streamId != streamId) {
             session.unscopedBytes += batchBytes;
@@ -91,7 +95,7 @@ final class DictionaryTrainer {
         scope.lastAppendNanos = nowNanos;
         scope.bytesSinceCheck += batchBytes;
         if (nowNanos - scope.nextCheckNanos >= 0 && scope.bytesSinceCheck >= minBytesPerCheck && !scope.checking) {
-            addSample(scope, batches, AppendBatch.getRecordsIndex(batches, index));
+            addSample(scope, copyValue(batches, recordsIndex, dictionary));
         }
         if (session.offerTimeMicros < scope.dictionaryTimeMicros && scope.dictionary != null) {
             session.offerTimeMicros = scope.dictionaryTimeMicros;
@@ -123,12 +127,23 @@ final class DictionaryTrainer {
         return scope.removed;
     }
 
-    private void addSample(Scope scope, ByteBuf batches, int recordIndex) {
+    /** Returns the plain value of a record, or an empty one if it is not packable. */
+    private static byte[] copyValue(ByteBuf batches, int recordIndex, @Nullable LoggedDictionary dictionary) {
+        int valueIndex = EventRecord.getValueIndex(batches, recordIndex);
+        if (dictionary != null && EventRecord.isValuePacked(batches, recordIndex)) {
+            try (PackedValue.Decompressor decompressor = PackedValue.openDecompressor()) {
+                return decompressor.copyValue(dictionary.content(), batches, valueIndex);
+            }
+        }
         int valueLength = EventRecord.getValueLength(batches, recordIndex);
-        if (!PackedValue.isPackable(valueLength)) {
+        return ByteBufUtil.getBytes(batches, valueIndex, PackedValue.isPackable(valueLength) ? valueLength : 0);
+    }
+
+    private void addSample(Scope scope, byte[] value) {
+        if (!PackedValue.isPackable(value.length)) {
             return;
         }
-        scope.samples.add(ByteBufUtil.getBytes(batches, EventRecord.getValueIndex(batches, recordIndex), valueLength));
+        scope.samples.add(value);
         if (scope.samples.size() == sampleCount) {
             List<byte[]> samples = scope.samples;
             TrainedDictionary current = scope.dictionary;

@@ -20,7 +20,6 @@ import io.tierstream.store.group.GroupLog;
 import io.tierstream.store.log.AcceptedEvents;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.LoggedSession;
-import io.tierstream.store.log.PackedSource;
 import io.tierstream.store.state.PartitionOffsets;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.SegmentWriter;
@@ -167,10 +166,13 @@ public final class PartitionAppender {
                         ownRange == null ? KeyRange.ofKey(segment.getRange().start()) : null,
                         records,
                         records.readerIndex(),
+                        records.writerIndex(),
                         records.readableBytes(),
                         eventCount,
-                        firstSequence + eventCount - 1),
-                batch.kafkaFormat() ? PackedSource.ofKafkaBatch(batch.records()) : null);
+                        firstSequence + eventCount - 1,
+                        -1,
+                        null,
+                        batch.kafkaFormat() ? batch.records() : null));
         return new PartitionResult(offset, null, null);
     }
 

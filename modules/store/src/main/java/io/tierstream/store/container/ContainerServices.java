@@ -186,9 +186,7 @@ final class ContainerServices {
         tierer.advanceTiering();
         truncator.advanceTruncation();
         long memoryBytes = context.budget().getMemoryBytes();
-        context.cache()
-                .evictEntries(
-                        endIndex, memoryBytes - context.writer().getCompressor().getPackedBytes());
+        context.cache().evictEntries(endIndex, memoryBytes);
         context.cache()
                 .evictEntries(
                         Math.min(endIndex, context.state().getFirstUntieredIndex()),

@@ -55,8 +55,7 @@ final class FingerprintCollector {
     /** Borrows {@code entries}, which are uncompressed. */
     List<CollectedGroup> collectGroups(List<ByteBuf> entries) {
         for (ByteBuf entry : entries) {
-            LoggedSequences.visitBlocks(
-                    entry, (writerId, blockIndex, sequences) -> addBlock(writerId, entry, blockIndex, sequences));
+            LoggedSequences.visitBlocks(entry, this::addBlock);
         }
         return groups.stream().map(GroupBuilder::createGroup).toList();
     }

@@ -1,5 +1,9 @@
 package io.tierstream.store.log;
 
+import org.jspecify.annotations.Nullable;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.event.PackedRecords;
+import io.tierstream.protocol.codec.PackedValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -19,12 +23,23 @@ final class EntryBuilder {
     private final int slabBytes;
     private final List<SessionDefinition> sessions = new ArrayList<>();
     private final List<Fragment> fragments = new ArrayList<>();
+    private final List<LoggedDictionary> dictionaries = new ArrayList<>();
+
+    /** The serial number of the open entry's dictionary in each slot, or 0. */
+    private final long[] serialNumbersBySlot = new long[PackedValue.SLOT_COUNT];
+
     private final LoggedSequences.Builder sequences = new LoggedSequences.Builder();
 
     /** The readable bytes are the header and the blocks of the open entry. */
     private ByteBuf slab = Unpooled.EMPTY_BUFFER;
 
-    private int trailerBytes;
+    /** What the dictionaries and the trailer will add to the open entry. */
+    private int suffixBytes;
+
+    private int dictionaryBytes;
+
+    /** The bytes by which unpacking would lengthen the blocks. */
+    private int growthBytes;
 
     EntryBuilder(ByteBufAllocator allocator, int slabBytes) {
         this.allocator = allocator;
@@ -38,12 +53,28 @@ final class EntryBuilder {
 
     /** Returns the approximate size of the open entry. */
     int getByteCount() {
-        return slab.readableBytes() + trailerBytes;
+        return slab.readableBytes() + suffixBytes;
     }
 
-    /** Returns whether a block may join the open entry. It would be applied before any record that is already there. */
-    boolean canAddBlock(int blockBytes) {
-        return fragments.isEmpty() && slab.writableBytes() >= blockBytes;
+    /** Returns the length of the blocks of the open entry. */
+    int getBlocksLength() {
+        return Math.max(0, slab.readableBytes() - LogEntry.HEADER_BYTES);
+    }
+
+    /** Like {@link #getBlocksLength}, with plain values. */
+    int getPlainLength() {
+        return getBlocksLength() + growthBytes;
+    }
+
+    /**
+     * Returns whether a block may join the open entry. It would be applied before any record that is already there, and a slot
+     * has one dictionary in an entry.
+     */
+    boolean canAddBlock(int blockBytes, @Nullable LoggedDictionary dictionary) {
+        long serialNumber = dictionary == null ? 0 : serialNumbersBySlot[dictionary.slot()];
+        return fragments.isEmpty()
+                && slab.writableBytes() >= blockBytes + suffixBytes
+                && (dictionary == null || serialNumber == 0 || serialNumber == dictionary.serialNumber());
     }
 
     /** Starts an entry if there is none, and returns the buffer to which {@code byteCount} bytes can be appended. */
@@ -60,23 +91,39 @@ final class EntryBuilder {
 
     void addSession(SessionDefinition definition) {
         sessions.add(definition);
-        trailerBytes += definition.session().writerId().length();
+        suffixBytes += definition.session().writerId().length();
     }
 
-    /** Logs the sequences of {@code events}, whose block is at {@code blockIndex} of the buffer of {@link #reserveBytes}. */
-    void addSequences(String writerId, int blockIndex, AcceptedEvents events) {
-        trailerBytes += sequences.addBlock(writerId, blockIndex - LogEntry.getBlocksIndex(slab), events);
+    /** Logs the sequences of {@code events}, whose block is added next. */
+    void addSequences(String writerId, AcceptedEvents events) {
+        suffixBytes += sequences.addBlock(writerId, getPlainLength(), events);
+    }
+
+    /** Appends the records of {@code events} behind the header of their block. */
+    void addRecords(AcceptedEvents events) {
+        int recordsIndex = slab.writerIndex();
+        int length = events.endIndex() - events.recordsIndex();
+        slab.writeBytes(events.buffer(), events.recordsIndex(), length);
+        LoggedDictionary dictionary = events.dictionary();
+        if (dictionary != null) {
+            PackedRecords.setSlots(slab, recordsIndex, recordsIndex + length, dictionary.slot());
+            growthBytes += events.recordBytes() - length;
+            if (serialNumbersBySlot[dictionary.slot()] == 0) {
+                addDictionary(dictionary);
+            }
+        }
     }
 
     void addFragment(Fragment fragment) {
         reserveBytes(0);
         fragments.add(fragment);
-        trailerBytes += fragment.bytes().getLength();
+        suffixBytes += fragment.bytes().getLength();
     }
 
     /** Returns the started entry, which the caller owns. */
     ByteBuf finishEntry(long checkpointIndex) {
-        LogEntry.setHeader(slab, slab.readerIndex(), checkpointIndex, slab.readableBytes() - LogEntry.HEADER_BYTES);
+        int flags = finishPayload();
+        LogEntry.setHeader(slab, slab.readerIndex(), checkpointIndex, getBlocksLength(), flags);
         if (!sessions.isEmpty() || !fragments.isEmpty() || !sequences.isEmpty()) {
             byte[] trailer = RecordCodec.encodeToArray(
                     Trailer.class,
@@ -84,13 +131,52 @@ final class EntryBuilder {
             reserveBytes(trailer.length).writeBytes(trailer);
             sessions.clear();
             fragments.clear();
-            trailerBytes = 0;
         }
+        suffixBytes = 0;
         return slab.readRetainedSlice(slab.readableBytes());
     }
 
     void close() {
         slab.release();
         slab = Unpooled.EMPTY_BUFFER;
+    }
+
+    private void addDictionary(LoggedDictionary dictionary) {
+        serialNumbersBySlot[dictionary.slot()] = dictionary.serialNumber();
+        int byteCount = (dictionaries.isEmpty() ? PackedBlocks.FOOTER_BYTES : 0)
+                + PackedBlocks.DICTIONARY_HEADER_BYTES
+                + dictionary.content().getLength();
+        dictionaries.add(dictionary);
+        dictionaryBytes += byteCount;
+        suffixBytes += byteCount;
+    }
+
+    /** Adds the dictionaries, or unpacks values that are too few to repay them. Returns the flags of the entry. */
+    private int finishPayload() {
+        if (dictionaries.isEmpty()) {
+            return LogEntry.PLAIN;
+        }
+        boolean packed = growthBytes > dictionaryBytes;
+        if (packed) {
+            PackedBlocks.writeSuffix(reserveBytes(dictionaryBytes), dictionaries, getBlocksLength(), getPlainLength());
+        } else {
+            unpackBlocks();
+        }
+        dictionaries.forEach(dictionary -> serialNumbersBySlot[dictionary.slot()] = 0);
+        dictionaries.clear();
+        dictionaryBytes = 0;
+        growthBytes = 0;
+        return packed ? LogEntry.PACKED : LogEntry.PLAIN;
+    }
+
+    private void unpackBlocks() {
+        var dictionariesBySlot = new Bytes[PackedValue.SLOT_COUNT];
+        dictionaries.forEach(dictionary -> dictionariesBySlot[dictionary.slot()] = dictionary.content());
+        ByteBuf plainBlocks = allocator.directBuffer(getPlainLength());
+        int blocksIndex = LogEntry.getBlocksIndex(slab);
+        PackedBlocks.unpackBlocks(slab, blocksIndex, slab.writerIndex(), dictionariesBySlot, plainBlocks);
+        slab.writerIndex(blocksIndex);
+        reserveBytes(plainBlocks.readableBytes()).writeBytes(plainBlocks);
+        plainBlocks.release();
     }
 }

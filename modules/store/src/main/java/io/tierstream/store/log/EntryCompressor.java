@@ -1,5 +1,8 @@
 package io.tierstream.store.log;
 
+import io.tierstream.store.log.PackedBlocks.KafkaSource;
+import io.tierstream.protocol.model.Bytes;
+import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.ReferenceCountUtil;
 import io.tierstream.protocol.codec.AdaptiveCompressor;
@@ -10,8 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shrinks the blocks of each log entry once, for all replicas and for the readers that follow the tail. It keeps the values that
- * the writers have packed, and otherwise compresses the entry as a whole. Confined to the container's loop.
+ * Shrinks each log entry once, for all replicas and for the readers that follow the tail. It substitutes the Kafka batches from
+ * which records were converted, or else compresses an entry whose values are mostly plain. Confined to the container's loop.
  */
 public final class EntryCompressor {
     /** Readers of parts of an entry may cause this multiple of its length to be compressed, however many they are. */
@@ -22,12 +25,11 @@ public final class EntryCompressor {
     private final Long2ObjectLinkedOpenHashMap<CompressedBlocks> blocksByEntryIndex =
             new Long2ObjectLinkedOpenHashMap<>();
 
-    private final PackedBlocks packedBlocks = new PackedBlocks();
-    private final Long2ObjectLinkedOpenHashMap<PackedEntry> packedEntries = new Long2ObjectLinkedOpenHashMap<>();
-    private long packedBytes;
+    /** Those of the open entry. */
+    private final List<KafkaSource> kafkaSources = new ArrayList<>();
 
-    /** An entry as the journal stores it, whose blocks end at {@code blocksEndIndex} and may have packed values. */
-    public record PackedEntry(ByteBuf content, int blocksEndIndex, List<LoggedDictionary> dictionaries) {}
+    /** The bytes that they would save. */
+    private int kafkaSavedBytes;
 
     private static final class CompressedBlocks {
         /** Null until a reader needs it, if the journal holds the entry in a form that readers cannot decode. */
@@ -65,68 +67,64 @@ public final class EntryCompressor {
                 : null;
     }
 
-    /** Returns the packed form of a recent entry, which is valid until {@link #releaseBlocks}, or null. */
-    public @Nullable PackedEntry findPackedEntry(long entryIndex) {
-        return packedEntries.get(entryIndex);
-    }
-
-    public long getPackedBytes() {
-        return packedBytes;
-    }
-
-    /** See {@link PackedBlocks#addBlock}. */
-    void addBlock(ByteBuf entry, int blockIndex, @Nullable PackedSource source) {
-        packedBlocks.addBlock(entry, blockIndex, source);
+    /** Notes that the open entry's block {@code blockNumber}, with {@code recordBytes}, was converted from {@code batch}. */
+    void addKafkaBatch(int blockNumber, int recordBytes, Bytes batch) {
+        kafkaSources.add(new KafkaSource(blockNumber, batch));
+        kafkaSavedBytes += recordBytes - batch.getLength();
     }
 
     void close() {
-        releaseBlocks(Long.MAX_VALUE, 0);
-        packedBlocks.close();
+        releaseBlocks(Long.MAX_VALUE);
     }
 
     /** Returns a new reference to the form in which the journal stores {@code entry}. */
     ByteBuf compressEntry(long entryIndex, ByteBuf entry) {
-        ByteBuf blocks = LogEntry.sliceBlocks(entry);
-        if (packedBlocks.isStarted()) {
-            List<LoggedDictionary> dictionaries = packedBlocks.getDictionaries();
-            boolean readable = !packedBlocks.hasKafkaBatch();
-            ByteBuf encoding = packedBlocks.finishEntry(blocks.readableBytes());
-            // A few events do not repay their dictionary.
-            if (encoding.readableBytes() <= blocks.readableBytes() * PackedValue.MAX_USEFUL_FRACTION) {
-                ByteBuf packed = LogEntry.copyCompressed(entry, encoding, LogEntry.PACKED);
-                if (!readable) {
-                    blocksByEntryIndex.put(entryIndex, new CompressedBlocks(null, blocks.readableBytes()));
-                    return packed;
-                }
-                packedBytes += packed.readableBytes();
-                packedEntries.put(
-                        entryIndex,
-                        new PackedEntry(
-                                packed,
-                                LogEntry.getBlocksIndex(packed) + PackedBlocks.getBlocksLength(encoding),
-                                dictionaries));
-                return packed.retainedSlice();
+        ByteBuf payload = LogEntry.slicePayload(entry);
+        int blocksLength = LogEntry.getBlocksEndIndex(entry) - LogEntry.getBlocksIndex(entry);
+        ByteBuf stored = null;
+        if (!kafkaSources.isEmpty()) {
+            if (blocksLength - kafkaSavedBytes <= blocksLength * PackedValue.MAX_USEFUL_FRACTION) {
+                stored = substituteKafkaBatches(entry, payload, blocksLength);
+                blocksByEntryIndex.put(entryIndex, new CompressedBlocks(null, blocksLength));
             }
+            kafkaSources.clear();
+            kafkaSavedBytes = 0;
         }
-        ByteBuf payload = entryCompressor.tryCompress(blocks);
-        if (payload == null) {
+        if (stored != null || blocksLength <= LogEntry.getPlainLength(entry) * PackedValue.MAX_USEFUL_FRACTION) {
+            return stored == null ? entry.retainedSlice() : stored;
+        }
+        ByteBuf compressed = entryCompressor.tryCompress(payload);
+        if (compressed == null) {
             return entry.retainedSlice();
         }
-        blocksByEntryIndex.put(entryIndex, new CompressedBlocks(payload, blocks.readableBytes()));
-        return LogEntry.copyCompressed(entry, payload, LogEntry.COMPRESSED);
+        stored = LogEntry.copyWithPayload(entry, compressed, LogEntry.getFlags(entry) | LogEntry.COMPRESSED);
+        if (LogEntry.isPacked(entry)) { // Readers must not receive all of its dictionaries.
+            compressed.release();
+            compressed = null;
+        }
+        blocksByEntryIndex.put(entryIndex, new CompressedBlocks(compressed, blocksLength));
+        return stored;
     }
 
-    /** Releases the compressed blocks of the entries below {@code endIndex}, which readers at the tail have been sent.
-     * Packed entries of up to {@code keptBytes} remain, so that a reader that lags slightly does not need several times the bytes.
-     */
-    public void releaseBlocks(long endIndex, long keptBytes) {
+    /** Releases the compressed blocks of the entries below {@code endIndex}, which readers at the tail have been sent. */
+    public void releaseBlocks(long endIndex) {
         while (!blocksByEntryIndex.isEmpty() && blocksByEntryIndex.firstLongKey() < endIndex) {
             ReferenceCountUtil.release(blocksByEntryIndex.removeFirst().payload);
         }
-        while (!packedEntries.isEmpty() && packedEntries.firstLongKey() < endIndex && packedBytes > keptBytes) {
-            ByteBuf content = packedEntries.removeFirst().content;
-            packedBytes -= content.readableBytes();
-            content.release();
+    }
+
+    private ByteBuf substituteKafkaBatches(ByteBuf entry, ByteBuf payload, int blocksLength) {
+        ByteBuf output = entry.alloc()
+                .directBuffer(
+                        payload.readableBytes() - kafkaSavedBytes + kafkaSources.size() + PackedBlocks.FOOTER_BYTES);
+        PackedBlocks.substituteKafkaBatches(payload.slice(0, blocksLength), kafkaSources, output);
+        int storedLength = output.readableBytes();
+        if (LogEntry.isPacked(entry)) {
+            output.writeBytes(payload, blocksLength, payload.writerIndex() - PackedBlocks.FOOTER_BYTES - blocksLength);
         }
+        PackedBlocks.writeSuffix(output, List.of(), storedLength, LogEntry.getPlainLength(entry));
+        ByteBuf stored = LogEntry.copyWithPayload(entry, output, LogEntry.PACKED);
+        output.release();
+        return stored;
     }
 }

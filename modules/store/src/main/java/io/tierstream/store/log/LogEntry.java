@@ -1,5 +1,7 @@
 package io.tierstream.store.log;
 
+import io.tierstream.protocol.codec.FlatBuffer;
+import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.CompressedPayload;
 import io.tierstream.protocol.codec.RecordCodec;
@@ -16,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  *  0 u8  format version
  *  1 i64 checkpointIndex   the entry before which the last checkpoint that is complete by the end of this entry took
  *                          the state, or -1. It is the first checkpoint from that entry on, and shares no entry.
- *  9 i32 blocksLength
- * 13 u8  encoding          0 plain; 1 a {@link CompressedPayload}; 2 {@link PackedBlocks}. Only the journal holds 1 and 2.
- * 14 event blocks
+ *  9 i32 payloadLength
+ * 13 u8  flags             1 the payload is a {@link CompressedPayload}, in the journal only; 2 it is {@link PackedBlocks}
+ * 14 payload               without a flag, event blocks
  *    {@link Trailer}, omitted when empty
  * </pre>
  */
@@ -26,10 +28,10 @@ public final class LogEntry {
     static final int HEADER_BYTES = 14;
     static final long NO_CHECKPOINT = -1;
 
-    static final byte COMPRESSED = 1;
-    static final byte PACKED = 2;
+    static final int PLAIN = 0;
+    static final int COMPRESSED = 1;
+    static final int PACKED = 2;
 
-    private static final byte PLAIN = 0;
     private static final int FORMAT_VERSION = 1;
 
     /** The cost of caching or replaying an entry beyond its bytes, which keeps limits valid for tiny entries. */
@@ -56,46 +58,84 @@ public final class LogEntry {
         return entry.readerIndex() + HEADER_BYTES;
     }
 
+    /** Returns the end of the blocks, whose values may be packed. */
     public static int getBlocksEndIndex(ByteBuf entry) {
-        return getBlocksIndex(entry) + entry.getInt(entry.readerIndex() + 9);
+        int endIndex = getPayloadEndIndex(entry);
+        return isPacked(entry) ? getBlocksIndex(entry) + PackedBlocks.getBlocksLength(entry, endIndex) : endIndex;
+    }
+
+    /** Returns the length of the blocks with plain values. */
+    public static int getPlainLength(ByteBuf entry) {
+        int endIndex = getPayloadEndIndex(entry);
+        return isPacked(entry) ? PackedBlocks.getPlainLength(entry, endIndex) : endIndex - getBlocksIndex(entry);
+    }
+
+    /** Returns whether any value may be packed. */
+    public static boolean isPacked(ByteBuf entry) {
+        return (getFlags(entry) & PACKED) != 0;
+    }
+
+    /** Returns copies of the dictionaries of the packed values, indexed by slot. */
+    public static Bytes[] readDictionaries(ByteBuf entry) {
+        return isPacked(entry) ? PackedBlocks.readDictionaries(slicePayload(entry)) : new Bytes[0];
+    }
+
+    /** Returns a view of the dictionary in a slot that a packed value of the entry names. */
+    public static ByteBuf sliceDictionary(ByteBuf entry, int slot) {
+        return Objects.requireNonNull(PackedBlocks.findDictionary(slicePayload(entry), slot));
+    }
+
+    /** Returns a new reference to the form of an uncompressed entry in which all values are plain. Runs on any thread. */
+    public static ByteBuf retainPlain(ByteBuf entry) {
+        if (!isPacked(entry)) {
+            return entry.retain();
+        }
+        ByteBuf copy = startCopy(entry, getPlainLength(entry), PLAIN);
+        PackedBlocks.unpackBlocks(
+                FlatBuffer.borrowView(entry),
+                getBlocksIndex(entry),
+                getBlocksEndIndex(entry),
+                readDictionaries(entry),
+                copy);
+        return copy.writeBytes(sliceTrailer(entry));
     }
 
     static int getCostBytes(ByteBuf entry) {
         return entry.readableBytes() + OVERHEAD_BYTES;
     }
 
-    static void setHeader(ByteBuf buffer, int entryIndex, long checkpointIndex, int blocksLength) {
+    static void setHeader(ByteBuf buffer, int entryIndex, long checkpointIndex, int payloadLength, int flags) {
         buffer.setByte(entryIndex, FORMAT_VERSION);
         buffer.setLong(entryIndex + 1, checkpointIndex);
-        buffer.setInt(entryIndex + 9, blocksLength);
+        buffer.setInt(entryIndex + 9, payloadLength);
+        buffer.setByte(entryIndex + 13, flags);
     }
 
-    /** Returns a view of the blocks, which is valid while the entry is. */
-    static ByteBuf sliceBlocks(ByteBuf entry) {
-        return entry.slice(getBlocksIndex(entry), getBlocksEndIndex(entry) - getBlocksIndex(entry));
+    static int getFlags(ByteBuf entry) {
+        return entry.getByte(entry.readerIndex() + 13);
     }
 
-    /** Returns a copy of {@code entry} in which {@code payload} replaces the blocks. */
-    static ByteBuf copyCompressed(ByteBuf entry, ByteBuf payload, byte encoding) {
-        ByteBuf copy = startCopy(entry, payload.readableBytes(), encoding);
+    /** Returns a view of the payload, which is valid while the entry is. */
+    static ByteBuf slicePayload(ByteBuf entry) {
+        return entry.slice(getBlocksIndex(entry), getPayloadEndIndex(entry) - getBlocksIndex(entry));
+    }
+
+    /** Returns a copy of {@code entry} with another payload. */
+    static ByteBuf copyWithPayload(ByteBuf entry, ByteBuf payload, int flags) {
+        ByteBuf copy = startCopy(entry, payload.readableBytes(), flags);
         return copy.writeBytes(payload.slice()).writeBytes(sliceTrailer(entry));
     }
 
-    /** Returns a new reference to the uncompressed form of an entry from the journal. */
+    /** Returns a new reference to an entry from the journal, uncompressed and without Kafka batches. Values may stay packed. */
     static ByteBuf retainUncompressed(ByteBuf entry) {
-        byte encoding = entry.getByte(entry.readerIndex() + 13);
-        if (encoding == PLAIN) {
-            return entry.retain();
+        if ((getFlags(entry) & COMPRESSED) == 0) {
+            return isPacked(entry) && PackedBlocks.hasKafkaBatch(slicePayload(entry))
+                    ? retainPlain(entry)
+                    : entry.retain();
         }
-        ByteBuf payload = sliceBlocks(entry);
-        ByteBuf copy;
-        if (encoding == PACKED) {
-            copy = startCopy(entry, PackedBlocks.getPlainLength(payload), PLAIN);
-            PackedBlocks.unpackBlocks(payload, copy);
-        } else {
-            copy = startCopy(entry, CompressedPayload.getOriginalLength(payload), PLAIN);
-            CompressedPayload.decompressInto(payload, copy);
-        }
+        ByteBuf payload = slicePayload(entry);
+        ByteBuf copy = startCopy(entry, CompressedPayload.getOriginalLength(payload), getFlags(entry) & ~COMPRESSED);
+        CompressedPayload.decompressInto(payload, copy);
         return copy.writeBytes(sliceTrailer(entry));
     }
 
@@ -115,15 +155,19 @@ public final class LogEntry {
                 : new Trailer(List.of(), List.of(), null);
     }
 
-    private static ByteBuf sliceTrailer(ByteBuf entry) {
-        return entry.slice(getBlocksEndIndex(entry), entry.writerIndex() - getBlocksEndIndex(entry));
+    private static int getPayloadEndIndex(ByteBuf entry) {
+        return getBlocksIndex(entry) + entry.getInt(entry.readerIndex() + 9);
     }
 
-    /** Returns a buffer that holds the header of the copy, and has the capacity for its blocks and trailer. */
-    private static ByteBuf startCopy(ByteBuf entry, int blocksLength, byte encoding) {
-        int length = HEADER_BYTES + blocksLength + entry.writerIndex() - getBlocksEndIndex(entry);
+    private static ByteBuf sliceTrailer(ByteBuf entry) {
+        return entry.slice(getPayloadEndIndex(entry), entry.writerIndex() - getPayloadEndIndex(entry));
+    }
+
+    /** Returns a buffer that holds the header of the copy, and has the capacity for its payload and trailer. */
+    private static ByteBuf startCopy(ByteBuf entry, int payloadLength, int flags) {
+        int length = HEADER_BYTES + payloadLength + entry.writerIndex() - getPayloadEndIndex(entry);
         ByteBuf copy = entry.alloc().directBuffer(length, length).writerIndex(HEADER_BYTES);
-        setHeader(copy, 0, getCheckpointIndex(entry), blocksLength);
-        return copy.setByte(13, encoding);
+        setHeader(copy, 0, getCheckpointIndex(entry), payloadLength, flags);
+        return copy;
     }
 }

@@ -1,5 +1,8 @@
 package io.tierstream.store.log;
 
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.codec.FlatBuffer;
+import io.tierstream.protocol.event.PackedRecords;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.event.EventBlock;
@@ -208,7 +211,7 @@ public final class LogRecovery {
     private void replayEntry() {
         ByteBuf entry = loadedEntries.get(nextIndex);
         if (nextIndex < recordStartIndex || nextIndex >= searchIndex) {
-            applyEntry(entry);
+            applyEntry(FlatBuffer.borrowView(entry));
         }
         replayedBytes += LogEntry.getCostBytes(entry);
         loadedEntries.remove(nextIndex);
@@ -244,13 +247,11 @@ public final class LogRecovery {
         if (!writer.selectSession(session.getSession())) {
             writer.resetSession(session.getSession()); // The later session's entries had expired, which is not logged.
         }
-        KeyRange addedRange = scanner.findAddedRange(
-                writer,
-                segment.getRouting(),
-                entry,
-                EventBlock.getRecordsIndex(blockIndex),
-                blockIndex + EventBlock.getLength(entry, blockIndex));
-        state.applyBlock(segment, writer, addedRange, entry, blockIndex, nextIndex, nowNanos);
+        int recordsIndex = EventBlock.getRecordsIndex(blockIndex);
+        int blockEndIndex = blockIndex + EventBlock.getLength(entry, blockIndex);
+        KeyRange addedRange = scanner.findAddedRange(writer, segment.getRouting(), entry, recordsIndex, blockEndIndex);
+        int recordBytes = EventBlock.computeRecordBytes(entry, blockIndex);
+        state.applyBlock(segment, writer, addedRange, entry, blockIndex, recordBytes, nextIndex, nowNanos);
         writer.recordStamp(session.getStamp());
     }
 }

@@ -33,6 +33,9 @@ public final class LogWriter {
     private static final int EXTRA_ENTRIES_ON_SLOW_NETWORK = 5;
     private static final long PIPELINED_CUT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** Limits an entry with plain values, which a reader decodes from one push, to this multiple of a full one. */
+    private static final int MAX_PLAIN_ENTRY_FACTOR = 4;
+
     /** Makes a page of writer entries about a tenth of a full entry. */
     private static final int ENTRY_BYTES_PER_PAGE_ITEM = 512;
 
@@ -50,6 +53,7 @@ public final class LogWriter {
     private final EntryCompressor compressor = new EntryCompressor();
     private final Runnable flushTask = this::runScheduledFlush;
     private long openIndex;
+    private int openBlockCount;
     private long committedIndex;
     private long uncommittedEntryBytes;
     private long checkpointIndex;
@@ -171,41 +175,41 @@ public final class LogWriter {
         return Math.max(0, state.getWriters().getEncodedGrowthBytes() - writerGrowthBaselineBytes);
     }
 
-    /** Copies {@code events} into the log, and appends them to their active segment. {@code packed} is their packed form, if any. */
-    public void appendEvents(
-            LoggedSession session,
-            AcceptedEvents events,
-            @Nullable PackedSource packed,
-            long appendTimeMicros,
-            long nowNanos) {
-        int blockBytes = EventBlock.HEADER_BYTES + events.recordBytes();
-        if (!builder.canAddBlock(blockBytes) || builder.getByteCount() + blockBytes > entryBytes) {
+    /** Copies {@code events} into the log, and appends them to their active segment. */
+    public void appendEvents(LoggedSession session, AcceptedEvents events, long appendTimeMicros, long nowNanos) {
+        int blockBytes = EventBlock.HEADER_BYTES + events.endIndex() - events.recordsIndex();
+        if (!builder.canAddBlock(blockBytes, events.dictionary())
+                || builder.getByteCount() + blockBytes > entryBytes
+                || builder.getPlainLength() + events.recordBytes() > MAX_PLAIN_ENTRY_FACTOR * entryBytes) {
             cutEntry();
         }
         if (!session.isDefinedSince(lastSnapshotIndex)) {
             session.define(nextSessionNumber++, openIndex);
             builder.addSession(new SessionDefinition(session.getNumber(), session.getSession(), session.getStamp()));
         }
+        if (session.getSession().fingerprinted()) {
+            builder.addSequences(session.getSession().writerId(), events);
+        }
+        Bytes kafkaBatch = events.kafkaBatch();
+        if (kafkaBatch != null) {
+            compressor.addKafkaBatch(openBlockCount, events.recordBytes(), kafkaBatch);
+        }
+        openBlockCount++;
         Segment segment = events.segment();
         ByteBuf output = builder.reserveBytes(blockBytes);
         int blockIndex = output.writerIndex();
         EventBlock.writeHeader(
                 output,
-                events.recordBytes(),
+                blockBytes - EventBlock.HEADER_BYTES,
                 events.eventCount(),
                 segment.getId(),
                 segment.getEndOffset(),
                 Math.max(appendTimeMicros, segment.getLastAppendTimeMicros()),
                 events.lastSequence(),
                 session.getNumber());
-        output.writeBytes(events.buffer(), events.recordsIndex(), events.recordBytes());
-        if (session.getSession().fingerprinted()) {
-            builder.addSequences(session.getSession().writerId(), blockIndex, events);
-        }
-        compressor.addBlock(output, blockIndex, packed);
+        builder.addRecords(events);
         commitMeter.recordBlock(openIndex, events.eventCount(), events.recordBytes(), nowNanos);
-        state.applyBlock(segment, events.writer(), events.addedRange(), output, blockIndex, openIndex, nowNanos);
-
+        state.applyBlock(segment, events.writer(), events.addedRange(), output, blockIndex, events.recordBytes(), openIndex, nowNanos);
         scheduleFlush();
     }
 
@@ -363,6 +367,7 @@ public final class LogWriter {
             throw new IllegalStateException("the log assigned index=%d, expected %d".formatted(index, openIndex));
         }
         openIndex++;
+        openBlockCount = 0;
         lastCutNanos = loop.getNanos();
         commitMeter.recordCut(index, lastCutNanos);
     }

@@ -14,13 +14,13 @@ import java.util.List;
  * The writer id and the sequences of those blocks of one entry whose session has fingerprints. They are computed from these
  * later, off the append path.
  *
- * @param blocks for each block, as varints: its offset from the first block, its index in {@code writerIds}, and for each event
+ * @param blocks for each block, as varints: its offset from the first block with plain values, its index in {@code writerIds}, and for each event
  *     the difference from the previous sequence, or from 0
  */
 public record LoggedSequences(List<String> writerIds, Bytes blocks) {
-    /** Receives a block at the absolute {@code blockIndex} of its entry. */
+    /** Receives a block at the absolute {@code blockIndex} of {@code plainEntry}, which it borrows. */
     public interface BlockVisitor {
-        void visitBlock(String writerId, int blockIndex, long[] sequences);
+        void visitBlock(String writerId, ByteBuf plainEntry, int blockIndex, long[] sequences);
     }
 
     /** Visits the blocks with logged sequences of an uncompressed entry. */
@@ -29,15 +29,24 @@ public record LoggedSequences(List<String> writerIds, Bytes blocks) {
         if (logged == null) {
             return;
         }
-        ByteBuf input = Unpooled.wrappedBuffer(logged.blocks.getArray());
+        ByteBuf plainEntry = LogEntry.retainPlain(entry);
+        try {
+            logged.visitPlainBlocks(plainEntry, visitor);
+        } finally {
+            plainEntry.release();
+        }
+    }
+
+    private void visitPlainBlocks(ByteBuf entry, BlockVisitor visitor) {
+        ByteBuf input = Unpooled.wrappedBuffer(blocks.getArray());
         while (input.isReadable()) {
             int blockIndex = LogEntry.getBlocksIndex(entry) + (int) Varints.readUnsigned(input);
-            String writerId = logged.writerIds.get((int) Varints.readUnsigned(input));
+            String writerId = writerIds.get((int) Varints.readUnsigned(input));
             long[] sequences = new long[EventBlock.getEventCount(entry, blockIndex)];
             for (int index = 0; index < sequences.length; index++) {
                 sequences[index] = (index == 0 ? 0 : sequences[index - 1]) + Varints.readUnsigned(input);
             }
-            visitor.visitBlock(writerId, blockIndex, sequences);
+            visitor.visitBlock(writerId, entry, blockIndex, sequences);
         }
     }
 

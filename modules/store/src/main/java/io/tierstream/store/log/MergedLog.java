@@ -217,8 +217,10 @@ public final class MergedLog {
 
     /** Takes ownership of {@code storedEntry}. */
     private static void visitBlocks(ByteBuf storedEntry, Consumer<ByteBuf> visitor) {
-        ByteBuf entry = LogEntry.retainUncompressed(storedEntry);
+        ByteBuf uncompressed = LogEntry.retainUncompressed(storedEntry);
         storedEntry.release();
+        ByteBuf entry = LogEntry.retainPlain(uncompressed);
+        uncompressed.release();
         try {
             int endIndex = LogEntry.getBlocksEndIndex(entry);
             for (int index = LogEntry.getBlocksIndex(entry); index < endIndex; ) {

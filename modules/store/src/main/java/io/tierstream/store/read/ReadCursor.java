@@ -1,5 +1,7 @@
 package io.tierstream.store.read;
 
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.event.PackedRecords;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.tierstream.protocol.codec.FlatBuffer;
@@ -20,7 +22,6 @@ import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.store.catalog.Catalog;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.log.ContainerContext;
-import io.tierstream.store.log.EntryCompressor.PackedEntry;
 import io.tierstream.store.log.LogEntry;
 import io.tierstream.store.state.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -96,6 +97,7 @@ public final class ReadCursor {
             CatchUpQueue catchUps,
             ReaderMemory memory,
             SubscriptionLimit subscriptionLimit,
+            DictionarySender.Registry dictionaries,
             Connection connection) {
         this.subscriptionLimit = subscriptionLimit;
         this.context = context;
@@ -104,7 +106,7 @@ public final class ReadCursor {
         this.catchUps = catchUps;
         this.memory = memory;
         this.connection = connection;
-        this.dictionarySender = new DictionarySender(connection);
+        this.dictionarySender = new DictionarySender(dictionaries, connection);
         this.nextIndex = context.writer().getCommittedIndex();
     }
 
@@ -138,10 +140,6 @@ public final class ReadCursor {
         subscriptions.remove(segmentId);
         lookups.remove(segmentId);
         unresolvedIds.remove(segmentId);
-    }
-
-    long getNextIndex() {
-        return nextIndex;
     }
 
     void invalidateSubscription(long segmentId) {
@@ -212,10 +210,7 @@ public final class ReadCursor {
                     return;
                 }
                 scannedBytes += entry.readableBytes();
-                PackedEntry packed = connection.isInProcess()
-                        ? null
-                        : context.writer().getCompressor().findPackedEntry(nextIndex);
-                sendBlocks(packed == null ? entry : packed.content(), packed);
+                sendBlocks(entry);
                 nextIndex++;
             } else if (!handleCacheMiss()) {
                 return;
@@ -356,7 +351,7 @@ public final class ReadCursor {
     /** Returns whether the push from {@code entry} would exceed the overdraft limit, and then asks for credit. */
     private boolean requestMissingCredit(ByteBuf entry) {
         long maxPushBytes = creditBytes + maxOverdraftBytes;
-        if (entry.readableBytes() <= maxPushBytes) {
+        if (LogEntry.getPlainLength(entry) <= maxPushBytes) {
             return false;
         }
         int pushBytes = 0;
@@ -366,7 +361,7 @@ public final class ReadCursor {
                 index += EventBlock.getLength(entry, index)) {
             Subscription subscription = subscriptions.get(EventBlock.getSegmentId(entry, index));
             if (subscription != null && subscription.needsBlock(entry, index)) {
-                pushBytes += EventBlock.getLength(entry, index);
+                pushBytes += EventBlock.HEADER_BYTES + EventBlock.computeRecordBytes(entry, index);
             }
         }
         creditRequested = pushBytes > maxPushBytes;
@@ -376,12 +371,13 @@ public final class ReadCursor {
         return creditRequested;
     }
 
-    /** {@code packed} is not null if {@code content} is its content. */
-    private void sendBlocks(ByteBuf content, @Nullable PackedEntry packed) {
+    private void sendBlocks(ByteBuf content) {
         ByteBuf entry = FlatBuffer.borrowView(content);
         selectedRanges.clear();
         int selectedBytes = 0;
-        int blocksEndIndex = packed == null ? LogEntry.getBlocksEndIndex(entry) : packed.blocksEndIndex();
+        boolean packed = LogEntry.isPacked(entry);
+        dictionarySender.startEntry();
+        int blocksEndIndex = LogEntry.getBlocksEndIndex(entry);
         int blockEndIndex;
         for (int index = LogEntry.getBlocksIndex(entry); index < blocksEndIndex; index = blockEndIndex) {
             blockEndIndex = index + EventBlock.getLength(entry, index);
@@ -404,8 +400,8 @@ public final class ReadCursor {
                 }
                 selectedRanges.add(blockEndIndex);
                 selectedBytes += blockEndIndex - index;
-                if (packed != null) {
-                    creditBytes -= dictionarySender.prepareBlock(packed.dictionaries(), entry, index, blockEndIndex);
+                if (packed) {
+                    creditBytes -= dictionarySender.prepareBlock(entry, index, blockEndIndex);
                 }
             }
             if (segment == null || subscription.isAtEnd(segment)) {

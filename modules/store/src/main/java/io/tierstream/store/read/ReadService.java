@@ -14,12 +14,6 @@ public final class ReadService {
     private static final long MAX_PUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
     private static final long SLOW_NETWORK_PUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    /** Recent entries stay cached in packed form too, in this part of the container's memory. */
-    private static final int PACKED_CACHE_DIVISOR = 32;
-
-    /** They stay in this part while a reader has yet to receive them. Plain, they could saturate its link for good. */
-    private static final int LAGGING_PACKED_CACHE_DIVISOR = 4;
-
     private final ContainerContext context;
     private final Catalog catalog;
     private final JournalReadQueue journalReads;
@@ -27,6 +21,7 @@ public final class ReadService {
     private final ReaderMemory memory;
     private final SubscriptionLimit subscriptionLimit;
     private final Set<ReadCursor> cursors = new LinkedHashSet<>();
+    private final DictionarySender.Registry dictionaries = new DictionarySender.Registry();
     private long lastPushNanos;
     private @Nullable Timer pushTimer;
 
@@ -41,7 +36,7 @@ public final class ReadService {
     }
 
     public ReadCursor createCursor(Connection connection) {
-        var cursor = new ReadCursor(context, catalog, journalReads, catchUps, memory, subscriptionLimit, connection);
+        var cursor = new ReadCursor(context, catalog, journalReads, catchUps, memory, subscriptionLimit, dictionaries, connection);
         cursors.add(cursor);
         return cursor;
     }
@@ -73,15 +68,8 @@ public final class ReadService {
     private void pushEvents() {
         pushTimer = null;
         lastPushNanos = context.loop().getNanos();
-        long committedIndex = context.writer().getCommittedIndex();
-        long neededIndex = committedIndex;
-        for (ReadCursor cursor : cursors) {
-            cursor.sendAvailable();
-            neededIndex = Math.min(neededIndex, cursor.getNextIndex());
-        }
-        long memoryBytes = context.budget().getMemoryBytes();
-        context.writer().getCompressor().releaseBlocks(neededIndex, memoryBytes / PACKED_CACHE_DIVISOR);
-        context.writer().getCompressor().releaseBlocks(committedIndex, memoryBytes / LAGGING_PACKED_CACHE_DIVISOR);
+        cursors.forEach(ReadCursor::sendAvailable);
+        context.writer().getCompressor().releaseBlocks(context.writer().getCommittedIndex());
     }
 
     /** Called when a seal has been added to the log. Readers learn of it when it has committed. */

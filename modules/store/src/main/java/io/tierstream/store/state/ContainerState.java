@@ -258,6 +258,7 @@ public final class ContainerState {
      * Applies an event block of the entry {@code entryIndex}.
      *
      * @param addedRange encloses the keys of the block that are outside the writer's own range
+     * @param recordBytes the length of its records with plain values
      */
     public void applyBlock(
             Segment segment,
@@ -265,6 +266,7 @@ public final class ContainerState {
             @Nullable KeyRange addedRange,
             ByteBuf buffer,
             int blockIndex,
+            int recordBytes,
             long entryIndex,
             long nowNanos) {
         Window window = findOpenWindow();
@@ -272,8 +274,8 @@ public final class ContainerState {
             window = new Window(entryIndex, entryIndex, Long.MAX_VALUE, false);
             windows.addLast(window);
         }
-        appliedBytes += EventBlock.getLength(buffer, blockIndex);
-        segment.addBlock(window, entryIndex, buffer, blockIndex);
+        appliedBytes += EventBlock.HEADER_BYTES + recordBytes;
+        segment.addBlock(window, entryIndex, buffer, blockIndex, recordBytes);
         segment.recordPartitionBlock(writer, buffer, blockIndex);
         writer.recordAppend(addedRange, EventBlock.getLastSequence(buffer, blockIndex), nowNanos);
     }

@@ -291,14 +291,13 @@ public final class Segment {
                 WriterEntryPacker.unpackEntries(getRange().start(), saved.entries(), sessions), nowNanos);
     }
 
-    void addBlock(Window window, long entryIndex, ByteBuf buffer, int blockIndex) {
+    void addBlock(Window window, long entryIndex, ByteBuf buffer, int blockIndex, int recordBytes) {
         long firstOffset = EventBlock.getFirstOffset(buffer, blockIndex);
         if (status != Status.ACTIVE || firstOffset != endOffset) {
             throw new IllegalStateException("a block with firstOffset=%d cannot extend segmentId=%d, %s at endOffset=%d"
                     .formatted(firstOffset, getId(), status, endOffset));
         }
         int eventCount = EventBlock.getEventCount(buffer, blockIndex);
-        int recordBytes = EventBlock.getLength(buffer, blockIndex) - EventBlock.HEADER_BYTES;
         endOffset += eventCount;
         handoffRetained = true;
         appendedBytes += recordBytes;

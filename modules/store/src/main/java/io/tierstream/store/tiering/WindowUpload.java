@@ -1,5 +1,6 @@
 package io.tierstream.store.tiering;
 
+import io.tierstream.store.log.LogEntry;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.model.EventTimeRanges;
 import io.tierstream.protocol.rpc.Backoff;
@@ -175,6 +176,7 @@ final class WindowUpload {
         target.workers().execute(() -> {
             try {
                 EncodedObject fingerprintObject = fingerprintEncoder.encodeObject(workerEntries);
+                workerEntries.replaceAll(WindowUpload::unpackEntry);
                 List<Chunk> chunks = encoder.encodeChunks(loop.getAllocator(), workerEntries);
                 loop.execute(() -> uploadChunks(chunks, fingerprintObject));
             } catch (RuntimeException | OutOfMemoryError failure) {
@@ -188,6 +190,13 @@ final class WindowUpload {
                 workerEntries.forEach(ByteBuf::release);
             }
         });
+    }
+
+    /** Takes ownership of {@code entry}, unless it throws. */
+    private static ByteBuf unpackEntry(ByteBuf entry) {
+        ByteBuf plainEntry = LogEntry.retainPlain(entry);
+        entry.release();
+        return plainEntry;
     }
 
     /** The fingerprint object is uploaded like a chunk without slices. Its key never moves to another bucket. */
