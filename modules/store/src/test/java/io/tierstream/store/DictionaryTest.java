@@ -1,12 +1,12 @@
 package io.tierstream.store;
 
-import io.tierstream.chunk.SliceReader;
-import io.tierstream.chunk.DecodedSlice;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tierstream.chunk.DecodedSlice;
+import io.tierstream.chunk.SliceReader;
 import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.event.AppendBatch;
 import io.tierstream.protocol.event.EventRecord;
@@ -174,9 +174,19 @@ class DictionaryTest extends StoreFixture {
 
         assertThat(tailValues).hasSize(EVENT_COUNT).allMatch(value -> value.endsWith("\0"));
         assertThat(recoveredValues).isEqualTo(tailValues);
-        Slice slice = connect().subscribe(ROOT, 0, UNLIMITED_CREDIT).received.getMessages(TieredSlices.class).getFirst().slices().getFirst();
-        DecodedSlice tiered = SliceReader.decodeSlice(slice, Unpooled.wrappedBuffer(bucket.findObject(slice.objectKey()), (int) slice.byteOffset(), slice.byteLength()));
-        assertThat(IntStream.range(0, EVENT_COUNT).mapToObj(index -> new String(tiered.getValue(index), UTF_8).strip())).isEqualTo(tailValues);
+        Slice slice = connect()
+                .subscribe(ROOT, 0, UNLIMITED_CREDIT)
+                .received
+                .getMessages(TieredSlices.class)
+                .getFirst()
+                .slices()
+                .getFirst();
+        DecodedSlice tiered = SliceReader.decodeSlice(
+                slice,
+                Unpooled.wrappedBuffer(
+                        bucket.findObject(slice.objectKey()), (int) slice.byteOffset(), slice.byteLength()));
+        assertThat(IntStream.range(0, EVENT_COUNT).mapToObj(index -> new String(tiered.getValue(index), UTF_8).strip()))
+                .isEqualTo(tailValues);
     }
 
     @Test

@@ -1,13 +1,12 @@
 package io.tierstream.store.append;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tierstream.protocol.event.PackedRecords;
-import io.tierstream.store.log.LoggedDictionary;
-import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.event.AppendBatch;
 import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.event.PackedRecords;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.SegmentMessage.QuotaShare;
 import io.tierstream.protocol.model.Bytes;
@@ -23,6 +22,7 @@ import io.tierstream.protocol.security.SharedNames;
 import io.tierstream.store.log.AcceptedEvents;
 import io.tierstream.store.log.AppendClock;
 import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.log.LoggedDictionary;
 import io.tierstream.store.log.LoggedSession;
 import io.tierstream.store.state.KeyScanner;
 import io.tierstream.store.state.Segment;
@@ -92,7 +92,12 @@ public final class AppendService {
 
     /** The batch at {@code index} of {@code buffer}, which has passed every check but may hold duplicates. */
     private record AcceptedBatch(
-            LoggedSession session, Segment segment, SegmentWriter writer, ByteBuf buffer, int index, @Nullable LoggedDictionary dictionary) {}
+            LoggedSession session,
+            Segment segment,
+            SegmentWriter writer,
+            ByteBuf buffer,
+            int index,
+            @Nullable LoggedDictionary dictionary) {}
 
     /** {@code hourListener} gets the start of each hour of append time, before the first append in it. */
     public AppendService(
@@ -262,7 +267,8 @@ public final class AppendService {
         int recordsIndex = AppendBatch.getRecordsIndex(batches, index);
         int endIndex = AppendBatch.getEndIndex(batches, index);
         int growthBytes = PackedRecords.computeGrowth(batches, recordsIndex, endIndex);
-        LoggedDictionary dictionary = growthBytes == 0 ? null : dictionaries.findDictionary(handle.dictionarySerialNumber);
+        LoggedDictionary dictionary =
+                growthBytes == 0 ? null : dictionaries.findDictionary(handle.dictionarySerialNumber);
         if (growthBytes > 0 && dictionary == null) {
             connection.refuseBatch(UNKNOWN_DICTIONARY, List.of());
             return;
@@ -355,8 +361,8 @@ public final class AppendService {
         writer.recordBatch(attempt, counter);
         long firstSequence = AppendBatch.getSequence(batches, index, 0);
         if (writer.mayHaveStored(firstSequence)) {
-            connection.acceptBatch(
-                    appendNewEvents(connection, handle, new AcceptedBatch(session, segment, writer, batches, index, dictionary)));
+            connection.acceptBatch(appendNewEvents(
+                    connection, handle, new AcceptedBatch(session, segment, writer, batches, index, dictionary)));
             return;
         }
         chargeBatch(connection, handle, segment, endIndex - index + growthBytes);
@@ -381,7 +387,13 @@ public final class AppendService {
         }
         connection.acceptBatch(0);
         trainer.recordBatch(
-                connection.getConnection(), handle, segment.getStream().streamId(), batches, index, dictionary, nowNanos);
+                connection.getConnection(),
+                handle,
+                segment.getStream().streamId(),
+                batches,
+                index,
+                dictionary,
+                nowNanos);
     }
 
     private void chargeBatch(AppendConnection connection, WriterHandle handle, Segment segment, int byteCount) {
@@ -393,7 +405,13 @@ public final class AppendService {
     }
 
     private @Nullable Failure checkBatch(
-            Segment segment, SegmentWriter writer, WriterHandle handle, ByteBuf batches, int index, int growthBytes, @Nullable LoggedDictionary dictionary) {
+            Segment segment,
+            SegmentWriter writer,
+            WriterHandle handle,
+            ByteBuf batches,
+            int index,
+            int growthBytes,
+            @Nullable LoggedDictionary dictionary) {
         WriterSession session = handle.logged.getSession();
         if (session.epoch() < writer.getEpoch()) {
             return new Failure(
@@ -429,7 +447,9 @@ public final class AppendService {
                             .formatted(session.writerId(), digest.sequence()));
         }
         if (!throttle.hasSpaceFor(
-                segment.getStream(), handle.selfThrottledId, AppendBatch.getEndIndex(batches, index) - index + growthBytes)) {
+                segment.getStream(),
+                handle.selfThrottledId,
+                AppendBatch.getEndIndex(batches, index) - index + growthBytes)) {
             return new Failure(ErrorCode.THROTTLED, throttle.describeRefusal(segment.getStream()));
         }
         if (ageSeconds > 0) {
@@ -442,10 +462,15 @@ public final class AppendService {
         return null;
     }
 
-    private static EventDigest computeDigest(long sequence, ByteBuf buffer, int recordIndex, @Nullable LoggedDictionary dictionary) {
+    private static EventDigest computeDigest(
+            long sequence, ByteBuf buffer, int recordIndex, @Nullable LoggedDictionary dictionary) {
         if (dictionary != null) {
             byte[] record = ByteBufUtil.getBytes(buffer, recordIndex, EventRecord.getLength(buffer, recordIndex));
-            return computeDigest(sequence, Unpooled.wrappedBuffer(PackedRecords.unpackRecord(dictionary.content(), record)), 0, null);
+            return computeDigest(
+                    sequence,
+                    Unpooled.wrappedBuffer(PackedRecords.unpackRecord(dictionary.content(), record)),
+                    0,
+                    null);
         }
         int keyChecksum = Checksums.computeChecksum(
                 buffer, EventRecord.getKeyIndex(recordIndex), EventRecord.getKeyLength(buffer, recordIndex));
@@ -457,12 +482,14 @@ public final class AppendService {
     }
 
     /** Returns whether a batch has the sequence of {@code digest} for another event. */
-    private static boolean contradictsDigest(EventDigest digest, ByteBuf batches, int index, @Nullable LoggedDictionary dictionary) {
+    private static boolean contradictsDigest(
+            EventDigest digest, ByteBuf batches, int index, @Nullable LoggedDictionary dictionary) {
         int recordIndex = AppendBatch.getRecordsIndex(batches, index);
         for (int eventIndex = 0; eventIndex < AppendBatch.getEventCount(batches, index); eventIndex++) {
             long sequence = AppendBatch.getSequence(batches, index, eventIndex);
             if (sequence >= digest.sequence()) {
-                return sequence == digest.sequence() && !digest.equals(computeDigest(sequence, batches, recordIndex, dictionary));
+                return sequence == digest.sequence()
+                        && !digest.equals(computeDigest(sequence, batches, recordIndex, dictionary));
             }
             recordIndex += EventRecord.getLength(batches, recordIndex);
         }
@@ -548,7 +575,10 @@ public final class AppendService {
                 runEventIndex = eventIndex + 1;
                 runRecordIndex = nextRecordIndex;
             } else {
-                newBytes += Long.BYTES + nextRecordIndex - recordIndex + PackedRecords.computeGrowth(batches, recordIndex, nextRecordIndex);
+                newBytes += Long.BYTES
+                        + nextRecordIndex
+                        - recordIndex
+                        + PackedRecords.computeGrowth(batches, recordIndex, nextRecordIndex);
             }
             recordIndex = nextRecordIndex;
         }
@@ -580,7 +610,8 @@ public final class AppendService {
                         endEventIndex - firstEventIndex,
                         AppendBatch.getSequence(batch.buffer, batch.index, endEventIndex - 1),
                         AppendBatch.getSequenceIndex(batch.index, firstEventIndex),
- growthBytes == 0 ? null : batch.dictionary, null));
+                        growthBytes == 0 ? null : batch.dictionary,
+                        null));
     }
 
     /** Returns the append time as of the last {@link #readClocks}. */

@@ -1,17 +1,17 @@
 package io.tierstream.store.append;
 
-import io.tierstream.protocol.event.PackedRecords;
-import io.tierstream.store.log.LoggedDictionary;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.codec.TrainedDictionary;
 import io.tierstream.protocol.event.AppendBatch;
 import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.event.PackedRecords;
 import io.tierstream.protocol.message.AppendMessage.DictionaryOffered;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.log.LoggedDictionary;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -77,7 +77,13 @@ final class DictionaryTrainer {
 
     /** Notes the accepted batch at {@code index}, whose packed values use {@code dictionary}, and sends its writer a dictionary that it has not been offered. */
     void recordBatch(
-            Connection connection, WriterHandle session, long streamId, ByteBuf batches, int index, @Nullable LoggedDictionary dictionary, long nowNanos) {
+            Connection connection,
+            WriterHandle session,
+            long streamId,
+            ByteBuf batches,
+            int index,
+            @Nullable LoggedDictionary dictionary,
+            long nowNanos) {
         int recordsIndex = AppendBatch.getRecordsIndex(batches, index);
         int endIndex = AppendBatch.getEndIndex(batches, index);
         int batchBytes = endIndex - index + PackedRecords.computeGrowth(batches, recordsIndex, endIndex);

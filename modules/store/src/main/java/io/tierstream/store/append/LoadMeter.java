@@ -1,7 +1,7 @@
 package io.tierstream.store.append;
 
-import io.tierstream.protocol.event.PackedRecords;
 import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.event.PackedRecords;
 import io.tierstream.protocol.message.SegmentMessage.LoadReport;
 import io.tierstream.protocol.message.SegmentMessage.SegmentLoad;
 import io.tierstream.protocol.model.Bytes;
@@ -112,7 +112,9 @@ public final class LoadMeter {
             int recordIndex = events.recordsIndex();
             for (int eventIndex = 0; eventIndex < events.eventCount(); eventIndex++) {
                 int recordLength = EventRecord.getLength(events.buffer(), recordIndex);
-                costUntilSample -= recordLength + PackedRecords.computeGrowth(events.buffer(), recordIndex, recordIndex + recordLength) + SegmentLoad.EVENT_COST_BYTES;
+                costUntilSample -= recordLength
+                        + PackedRecords.computeGrowth(events.buffer(), recordIndex, recordIndex + recordLength)
+                        + SegmentLoad.EVENT_COST_BYTES;
                 while (costUntilSample < 0) {
                     scanner.loadKey(segment.getRouting(), events.buffer(), recordIndex);
                     addSample(scanner.copyKey());

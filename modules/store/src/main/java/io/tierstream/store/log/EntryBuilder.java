@@ -1,18 +1,18 @@
 package io.tierstream.store.log;
 
-import org.jspecify.annotations.Nullable;
-import io.tierstream.protocol.model.Bytes;
-import io.tierstream.protocol.event.PackedRecords;
-import io.tierstream.protocol.codec.PackedValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.codec.RecordCodec;
+import io.tierstream.protocol.event.PackedRecords;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.store.log.LogEntry.Fragment;
 import io.tierstream.store.log.LogEntry.SessionDefinition;
 import io.tierstream.store.log.LogEntry.Trailer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assembles the open log entry. Consecutive entries are slices of one slab, so that an entry of unknown final size needs

@@ -1,14 +1,14 @@
 package io.tierstream.store.log;
 
-import io.tierstream.store.log.PackedBlocks.KafkaSource;
-import io.tierstream.protocol.model.Bytes;
-import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.ReferenceCountUtil;
 import io.tierstream.protocol.codec.AdaptiveCompressor;
 import io.tierstream.protocol.codec.PackedValue;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.store.log.PackedBlocks.KafkaSource;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

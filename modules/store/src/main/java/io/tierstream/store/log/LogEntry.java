@@ -1,14 +1,14 @@
 package io.tierstream.store.log;
 
-import io.tierstream.protocol.codec.FlatBuffer;
-import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.CompressedPayload;
+import io.tierstream.protocol.codec.FlatBuffer;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.WriterSession;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

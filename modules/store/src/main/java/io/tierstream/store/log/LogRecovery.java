@@ -1,9 +1,7 @@
 package io.tierstream.store.log;
 
-import io.tierstream.protocol.event.EventRecord;
-import io.tierstream.protocol.codec.FlatBuffer;
-import io.tierstream.protocol.event.PackedRecords;
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.FlatBuffer;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.log.ContainerLog;

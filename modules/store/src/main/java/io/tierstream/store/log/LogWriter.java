@@ -18,7 +18,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The only way in which an owner changes its container: each change is added to the open log entry and applied to the
@@ -209,7 +208,15 @@ public final class LogWriter {
                 session.getNumber());
         builder.addRecords(events);
         commitMeter.recordBlock(openIndex, events.eventCount(), events.recordBytes(), nowNanos);
-        state.applyBlock(segment, events.writer(), events.addedRange(), output, blockIndex, events.recordBytes(), openIndex, nowNanos);
+        state.applyBlock(
+                segment,
+                events.writer(),
+                events.addedRange(),
+                output,
+                blockIndex,
+                events.recordBytes(),
+                openIndex,
+                nowNanos);
         scheduleFlush();
     }
 

@@ -117,7 +117,12 @@ final class PackedBlocks {
                             buffer.nioBuffer(recordsIndex + 1, blockEndIndex - recordsIndex - 1), output);
                 } else {
                     PackedRecords.unpackRecords(
-                            decompressor, slot -> dictionariesBySlot[slot], buffer, recordsIndex, blockEndIndex, output);
+                            decompressor,
+                            slot -> dictionariesBySlot[slot],
+                            buffer,
+                            recordsIndex,
+                            blockEndIndex,
+                            output);
                 }
                 EventBlock.setEndIndex(output, outputIndex, output.writerIndex());
             }

@@ -1,7 +1,5 @@
 package io.tierstream.store.read;
 
-import io.tierstream.protocol.event.EventRecord;
-import io.tierstream.protocol.event.PackedRecords;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.tierstream.protocol.codec.FlatBuffer;

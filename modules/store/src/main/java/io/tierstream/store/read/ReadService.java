@@ -36,7 +36,8 @@ public final class ReadService {
     }
 
     public ReadCursor createCursor(Connection connection) {
-        var cursor = new ReadCursor(context, catalog, journalReads, catchUps, memory, subscriptionLimit, dictionaries, connection);
+        var cursor = new ReadCursor(
+                context, catalog, journalReads, catchUps, memory, subscriptionLimit, dictionaries, connection);
         cursors.add(cursor);
         return cursor;
     }

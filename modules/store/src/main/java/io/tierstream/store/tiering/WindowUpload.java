@@ -1,6 +1,5 @@
 package io.tierstream.store.tiering;
 
-import io.tierstream.store.log.LogEntry;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.model.EventTimeRanges;
 import io.tierstream.protocol.rpc.Backoff;
@@ -13,6 +12,7 @@ import io.tierstream.store.fingerprint.FingerprintEncoder.EncodedObject;
 import io.tierstream.store.index.WindowFingerprints;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.EntryLoader;
+import io.tierstream.store.log.LogEntry;
 import io.tierstream.store.log.LogTruncator;
 import io.tierstream.store.state.StoreRecord.SegmentSlice;
 import io.tierstream.store.state.StoreRecord.WindowTiered;
