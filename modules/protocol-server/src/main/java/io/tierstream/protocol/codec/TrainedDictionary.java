@@ -2,8 +2,8 @@ package io.tierstream.protocol.codec;
 
 import com.github.luben.zstd.Zstd;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.template.TemplateTrainer;
 import java.io.ByteArrayOutputStream;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +14,9 @@ public record TrainedDictionary(Bytes content, double fraction) {
 
     /** Twice this size shrinks 1 KB events by only a few percent more, and every log entry holds a copy. */
     private static final int CONTENT_BYTES = 2 << 10;
+
+    /** Templates take about a quarter of zstd's time, so they are chosen unless their values are this much longer. */
+    private static final double MAX_TEMPLATES_FACTOR = 1.1;
 
     /** One sample in this many judges the dictionary, instead of training it. */
     private static final int TEST_SAMPLE_DIVISOR = 8;
@@ -47,15 +50,24 @@ public record TrainedDictionary(Bytes content, double fraction) {
     }
 
     private static @Nullable TrainedDictionary trainDictionary(List<byte[]> samples) {
-        int testCount = samples.size() / TEST_SAMPLE_DIVISOR;
+        List<byte[]> tests = samples.subList(0, samples.size() / TEST_SAMPLE_DIVISOR);
+        List<byte[]> examples = samples.subList(tests.size(), samples.size());
+        TrainedDictionary zstd = judgeContent(trainZstd(examples), tests);
+        TrainedDictionary templates =
+                judgeContent(TemplateTrainer.trainTemplates(examples, PackedValue.MAX_DICTIONARY_BYTES), tests);
+        return templates != null && (zstd == null || templates.fraction <= zstd.fraction * MAX_TEMPLATES_FACTOR)
+                ? templates
+                : zstd;
+    }
+
+    private static @Nullable Bytes trainZstd(List<byte[]> samples) {
         byte[] buffer = new byte[CONTENT_BYTES];
-        long length = Zstd.trainFromBuffer(
-                samples.subList(testCount, samples.size()).toArray(byte[][]::new), buffer, false, PackedValue.LEVEL);
-        if (Zstd.isError(length)) {
-            return null;
-        }
-        Bytes content = Bytes.wrap(Arrays.copyOf(buffer, (int) length));
-        return new TrainedDictionary(content, measureFraction(content, samples.subList(0, testCount)));
+        long length = Zstd.trainFromBuffer(samples.toArray(byte[][]::new), buffer, false, PackedValue.LEVEL);
+        return Zstd.isError(length) ? null : Bytes.copyOf(buffer, (int) length);
+    }
+
+    private static @Nullable TrainedDictionary judgeContent(@Nullable Bytes content, List<byte[]> tests) {
+        return content == null ? null : new TrainedDictionary(content, measureFraction(content, tests));
     }
 
     private static double measureFraction(Bytes content, List<byte[]> samples) {

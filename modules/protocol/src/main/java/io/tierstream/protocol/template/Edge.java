@@ -1,0 +1,85 @@
+package io.tierstream.protocol.template;
+
+import java.util.Arrays;
+
+/** One step of {@link Templates}: a constant, and then at most one field. Immutable once its templates are constructed. */
+public final class Edge {
+    /** The bytes of the constant that are compared and copied without a loop. */
+    static final int HEAD_BYTES = 3 * Long.BYTES;
+
+    /** What follows the constant. The ordinals are stored. */
+    public enum Kind {
+        /** No field. */
+        NONE,
+        /** The longest run of the 16 characters from {@code -} to {@code <}, which is not empty. It includes the digits. */
+        DECIMAL,
+        /** The longest run of lowercase hexadecimal digits, which is not empty. */
+        HEX,
+        /** The bytes up to the next quote that is not escaped. */
+        TEXT,
+        /** The end of the value. */
+        END
+    }
+
+    final int index;
+    final Kind kind;
+    final int length;
+
+    /** The constant, followed by zeros to a whole number of words. */
+    final byte[] paddedConstant;
+
+    final long firstWord;
+    final long secondWord;
+    final long thirdWord;
+    final long firstMask;
+    final long secondMask;
+    final long thirdMask;
+
+    private final int sourceState;
+    private final int targetState;
+
+    /** The edges that leave the target state, in the order in which an encoder tries them. */
+    Edge[] successors = {};
+
+    Edge(int index, int sourceState, Transition transition) {
+        this.index = index;
+        this.sourceState = sourceState;
+        targetState = transition.targetState();
+        kind = transition.kind();
+        length = transition.constant().getLength();
+        paddedConstant = Arrays.copyOf(transition.constant().getArray(), Math.max(HEAD_BYTES, (length + 7) & ~7));
+        firstWord = Words.getWord(paddedConstant, 0);
+        secondWord = Words.getWord(paddedConstant, Long.BYTES);
+        thirdWord = Words.getWord(paddedConstant, 2 * Long.BYTES);
+        firstMask = Words.createMask(length);
+        secondMask = Words.createMask(length - Long.BYTES);
+        thirdMask = Words.createMask(length - 2 * Long.BYTES);
+    }
+
+    /** Returns the index for {@link Templates#getEdge}. */
+    public int getIndex() {
+        return index;
+    }
+
+    public Kind getKind() {
+        return kind;
+    }
+
+    /** Returns a copy of the constant. */
+    public byte[] getConstant() {
+        return Arrays.copyOf(paddedConstant, length);
+    }
+
+    public int getConstantLength() {
+        return length;
+    }
+
+    public int getSourceState() {
+        return sourceState;
+    }
+
+    /** Returns the state after the field. In trained templates, all edges that end at one JSON path and type share it. */
+    public int getTargetState() {
+        return targetState;
+    }
+}
