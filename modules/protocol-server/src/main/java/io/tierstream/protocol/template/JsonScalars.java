@@ -50,7 +50,8 @@ final class JsonScalars {
      * @param isUnrolled whether the elements of an array have a path each, given its path with {@code *} for every index
      * @param arrayListener gets that path and the length of each array
      */
-    static @Nullable Division divideValue(byte[] value, Predicate<String> isUnrolled, ObjIntConsumer<String> arrayListener) {
+    static @Nullable Division divideValue(
+            byte[] value, Predicate<String> isUnrolled, ObjIntConsumer<String> arrayListener) {
         var scanner = new JsonScalars(value, isUnrolled, arrayListener);
         char first = scanner.skipSeparators();
         boolean valid = (first == '{' || first == '[') && scanner.scanValue("", "", 0);

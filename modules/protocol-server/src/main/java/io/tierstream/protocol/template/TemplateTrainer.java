@@ -83,8 +83,10 @@ public final class TemplateTrainer {
         }
         return samples.stream()
                 .map(sample -> JsonScalars.divideValue(
-                        sample, path -> fixedLengths.getOrDefault(path, 0) <= MAX_UNROLLED_LENGTH, (path, length) -> {}))
-.filter(Objects::nonNull)
+                        sample,
+                        path -> fixedLengths.getOrDefault(path, 0) <= MAX_UNROLLED_LENGTH,
+                        (path, length) -> {}))
+                .filter(Objects::nonNull)
                 .toList();
     }
 
@@ -96,7 +98,8 @@ public final class TemplateTrainer {
         List<Step> steps = new ArrayList<>();
         String source = START_STATE;
         for (Scalar scalar : division.scalars()) {
-            // The constant after a string starts with its quote, so a path has a state for strings and one for the rest.
+            // The constant after a string starts with its quote, so a path has a state for strings and one for the
+            // rest.
             String target = (scalar.quoted() ? "string " : "other ") + scalar.path();
             if (scalar.quoted()) {
                 addStringSteps(steps, scalar, source, target);

@@ -105,7 +105,8 @@ class TemplatesTest {
         for (int step = 0, offset = 0; step < trace.getStepCount(); offset = trace.getEndOffset(step++)) {
             Edge edge = trace.getTemplates().getEdge(trace.getEdgeIndex(step));
             int fieldOffset = offset + edge.getConstantLength();
-            fields.add(edge.getKind() + " " + new String(value, fieldOffset, trace.getEndOffset(step) - fieldOffset, UTF_8));
+            fields.add(edge.getKind() + " "
+                    + new String(value, fieldOffset, trace.getEndOffset(step) - fieldOffset, UTF_8));
         }
         assertThat(fields).containsExactly("DECIMAL 1234567890123", "DECIMAL 7", "TEXT other", "NONE ", "END ");
     }
@@ -134,9 +135,10 @@ class TemplatesTest {
     @MethodSource("createSeeds")
     void trainsValidTemplatesWithinTheLimitOnMalformedJson(long seed) {
         var random = new Random(seed);
-        List<byte[]> samples = new RandomJson(seed).generateValues(64).stream()
-                .map(value -> RandomJson.mutateBytes(value, random))
-                .toList();
+        List<byte[]> samples = new RandomJson(seed)
+                .generateValues(64).stream()
+                        .map(value -> RandomJson.mutateBytes(value, random))
+                        .toList();
 
         Bytes dictionary = TemplateTrainer.trainTemplates(samples, PackedValue.MAX_DICTIONARY_BYTES);
 

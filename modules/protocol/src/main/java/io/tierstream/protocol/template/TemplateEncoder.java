@@ -105,7 +105,8 @@ public final class TemplateEncoder {
             Edge edge = candidates[selector];
             int fieldIndex = index + edge.length;
             if (fieldIndex <= valueLength && matchesConstant(edge, input, index)) {
-                int fieldSymbolIndex = candidates.length > 1 ? writeNumber(symbols, symbolIndex, selector) : symbolIndex;
+                int fieldSymbolIndex =
+                        candidates.length > 1 ? writeNumber(symbols, symbolIndex, selector) : symbolIndex;
                 int earlierTextLength = textLength;
                 int fieldLength;
                 long digits = getWord(input, fieldIndex) - DECIMAL_BASE;
