@@ -14,7 +14,7 @@ import io.tierstream.iceberg.TableConfig;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.journal.disk.FileDisk;
 import io.tierstream.journal.replica.JournalReplica;
-import io.tierstream.kafka.KafkaConfig;
+import io.tierstream.kafka.backend.KafkaConfig;
 import io.tierstream.kafka.KafkaListener;
 import io.tierstream.protocol.message.ControllerMessage.StatePosition;
 import io.tierstream.protocol.model.ClusterView;

@@ -1,5 +1,7 @@
 package io.tierstream.kafka;
 
+import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.group.GroupRequests;
 import static io.tierstream.kafka.KafkaChannels.createHeader;
 import static io.tierstream.kafka.KafkaChannels.writeRequest;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;

@@ -1,5 +1,10 @@
 package io.tierstream.kafka;
 
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.fetch.FetchSession;
+import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.group.GroupRequests;
+import io.tierstream.kafka.backend.ClientKind;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,5 +1,12 @@
 package io.tierstream.kafka;
 
+import io.tierstream.kafka.group.GroupCoordinator;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.backend.KafkaErrors;
+import io.tierstream.kafka.group.GroupRequests;
+import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.backend.HeapLimit;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.kafka.TableCodec;
 import io.tierstream.client.partition.TableHandle;
-import io.tierstream.kafka.ProducerProgress.Progress;
+import io.tierstream.kafka.produce.ProducerProgress.Progress;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.simulation.cluster.SimulatedNode;

@@ -1,5 +1,8 @@
 package io.tierstream.kafka;
 
+import io.tierstream.kafka.connection.KafkaConnection;
+import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.group.GroupRequests;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tierstream.protocol.security.EdgeSecurity;

@@ -1,5 +1,9 @@
 package io.tierstream.kafka;
 
+import io.tierstream.kafka.produce.SequenceGaps;
+import io.tierstream.kafka.produce.ProduceRequests;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.produce.ProducePipeline;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 

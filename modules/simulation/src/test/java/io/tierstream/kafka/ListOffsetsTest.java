@@ -1,5 +1,8 @@
 package io.tierstream.kafka;
 
+import io.tierstream.kafka.fetch.OffsetQueries;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.ClientKind;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,5 +1,9 @@
 package io.tierstream.kafka;
 
+import io.tierstream.kafka.group.JoinProtocol;
+import io.tierstream.kafka.group.GroupCoordinator;
+import io.tierstream.kafka.fetch.FetchSession;
+import io.tierstream.kafka.backend.ClientKind;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,5 +1,11 @@
 package io.tierstream.kafka;
 
+import io.tierstream.kafka.backend.LeaderEpochs;
+import io.tierstream.kafka.admin.MetadataRequests;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.connection.SupportedApis;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,5 +1,8 @@
 package io.tierstream.kafka;
 
+import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.produce.ProducePipeline;
+import io.tierstream.kafka.group.GroupRequests;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,5 +1,7 @@
 package io.tierstream.kafka;
 
+import io.tierstream.kafka.produce.ProduceRequests;
+import io.tierstream.kafka.produce.ProducePipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.model.ClusterView;

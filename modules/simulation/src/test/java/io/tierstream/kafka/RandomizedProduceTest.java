@@ -1,5 +1,6 @@
 package io.tierstream.kafka;
 
+import io.tierstream.kafka.backend.Backend;
 import static io.tierstream.kafka.SimulatedListeners.KEY_COUNT;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,5 +1,6 @@
 package io.tierstream.kafka;
 
+import io.tierstream.kafka.produce.ProduceRequests;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,5 +1,11 @@
 package io.tierstream.kafka;
 
+import io.tierstream.kafka.backend.KafkaConfig;
+import io.tierstream.kafka.produce.ProduceRequests;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.ListenerHeap;
+import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.produce.ProducePipeline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tierstream.client.admin.AdminOperations;

@@ -1,5 +1,8 @@
 package io.tierstream.kafka;
 
+import io.tierstream.kafka.produce.ProducerPool;
+import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.group.GroupRequests;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -197,7 +200,7 @@ class UnacknowledgedProduceTest {
     void dropsOnlyTheRecordsInDoubtAfterTheDeduplicationWindow() {
         recreateTopic(false, 0);
         StreamWriter writer = listeners.awaitResult(listeners.callListener(
-                0, backend -> backend.getWriterFactory().openWriter(TOPIC, WriterOptions.DEFAULT, 10)));
+                0, backend -> ProducerPool.of(backend).getWriterFactory().openWriter(TOPIC, WriterOptions.DEFAULT, 10)));
         writer.disableDeliveryTimeout();
         Map<Long, String> outcomes = new TreeMap<>();
 

@@ -1,5 +1,6 @@
 package io.tierstream.kafka;
 
+import io.tierstream.kafka.produce.ProducePipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.simulation.cluster.SimulatedNode;

@@ -5,7 +5,7 @@ import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.iceberg.IcebergService;
 import io.tierstream.iceberg.TableConfig;
 import io.tierstream.journal.JournalConfig;
-import io.tierstream.kafka.KafkaConfig;
+import io.tierstream.kafka.backend.KafkaConfig;
 import io.tierstream.kafka.KafkaListener;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;

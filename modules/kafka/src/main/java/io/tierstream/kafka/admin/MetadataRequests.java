@@ -1,0 +1,191 @@
+package io.tierstream.kafka.admin;
+
+import io.tierstream.kafka.backend.AuthorizedOperations;
+import java.util.HashMap;
+import java.util.Map;
+import io.tierstream.kafka.backend.SharedQuery;
+import io.tierstream.kafka.backend.LeaderEpochs;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.KafkaErrors;
+import io.tierstream.kafka.backend.Brokers;
+import io.tierstream.kafka.backend.ClientKind;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tierstream.client.admin.AdminOperations;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.Partitions;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamInfo;
+import java.util.AbstractList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+
+/** Serves Metadata and FindCoordinator. Topics are never created implicitly. */
+public record MetadataRequests(Backend backend) {
+    private static final int MAX_TOPIC_COUNT = 10_000;
+    private static final short FIRST_VERSION_WITH_RELIABLE_EPOCHS = 9;
+
+    /** The optional fields of a response. Requests for all topics share a response only if these are equal. */
+    public record Fields(boolean epochs, boolean clusterOperations, boolean topicOperations) {}
+
+private record Listings(Map<Fields, SharedQuery<MetadataResponseData>> queries) implements Backend.Component {}
+
+    public CompletableFuture<MetadataResponseData> describeCluster(
+            MetadataRequestData request, short version, ClientKind clientKind) {
+        if (request.topics() != null && request.topics().size() > MAX_TOPIC_COUNT) {
+            throw Errors.INVALID_REQUEST.exception("topic count=%d exceeds the limit of %d"
+                    .formatted(request.topics().size(), MAX_TOPIC_COUNT));
+        }
+        if (request.topics() != null && request.topics().stream().anyMatch(topic -> topic.name() == null)) {
+            throw Errors.INVALID_REQUEST.exception("a topic must be requested by its name");
+        }
+        boolean withEpochs = clientKind == ClientKind.JAVA && version >= FIRST_VERSION_WITH_RELIABLE_EPOCHS;
+        boolean allTopics =
+                request.topics() == null || (version == 0 && request.topics().isEmpty());
+        Supplier<CompletableFuture<MetadataResponseData>> query = () -> backend.getPeerProbe()
+                .selectBrokers()
+                .thenCompose(brokers -> describeTopics(request, allTopics, brokers, withEpochs));
+        var fields = new Fields(
+                withEpochs, request.includeClusterAuthorizedOperations(), request.includeTopicAuthorizedOperations());
+        return allTopics ? backend.getComponent(Listings.class, _ -> new Listings(new HashMap<>())).queries().computeIfAbsent(fields, _ -> new SharedQuery<>()).fetchResult(query) : query.get();
+    }
+
+    private CompletableFuture<MetadataResponseData> describeTopics(
+            MetadataRequestData request, boolean allTopics, Brokers brokers, boolean withEpochs) {
+        CompletableFuture<List<MetadataResponseTopic>> topics = allTopics
+                ? new AdminOperations(backend.getCluster())
+                        .listStreams()
+                        .thenCompose(streams -> Futures.collectResults(streams.stream()
+                                .map(stream -> describeStream(stream, brokers, withEpochs))
+                                .toList()))
+                : Futures.collectResults(request.topics().stream()
+                        .map(MetadataRequestTopic::name)
+                        .distinct()
+                        .map(name -> describeTopic(name, brokers, withEpochs))
+                        .toList());
+        return topics.thenApply(results -> {
+            if (brokers.nodes().isEmpty()) {
+                throw Errors.BROKER_NOT_AVAILABLE.exception("the node has not joined its cluster yet");
+            }
+            var response = new MetadataResponseData()
+                    .setClusterId(brokers.view().clusterId())
+                    .setControllerId(brokers.chooseBroker(0));
+            brokers.nodes()
+                    .forEach(node -> response.brokers()
+                            .add(new MetadataResponseBroker()
+                                    .setNodeId(node.nodeId())
+                                    .setHost(node.address().host())
+                                    .setPort(node.kafkaPort())
+                                    .setRack(node.zone())));
+            if (request.includeClusterAuthorizedOperations()) {
+                response.setClusterAuthorizedOperations(AuthorizedOperations.encodeForCluster(backend.getTokenInfo()));
+            }
+            if (request.includeTopicAuthorizedOperations()) {
+                results.forEach(topic -> topic.setTopicAuthorizedOperations(
+                        AuthorizedOperations.encodeForTopic(backend.getTokenInfo(), topic.name())));
+            }
+            response.topics().addAll(results);
+            return response;
+        });
+    }
+
+    public CompletableFuture<FindCoordinatorResponseData> findCoordinator(
+            FindCoordinatorRequestData request, ClientKind clientKind) {
+        return backend.getPeerProbe()
+                .selectBrokers()
+                .thenApply(brokers -> describeCoordinator(request, clientKind, brokers));
+    }
+
+    private static FindCoordinatorResponseData describeCoordinator(
+            FindCoordinatorRequestData request, ClientKind clientKind, Brokers brokers) {
+        var response =
+                new FindCoordinatorResponseData().setNodeId(Brokers.NO_BROKER).setPort(-1);
+        if (request.keyType() != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
+
+            // librdkafka retries every other code, and the Java client drops the message of this one.
+            Errors error = clientKind == ClientKind.JAVA
+                    ? Errors.UNSUPPORTED_VERSION
+                    : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+            return response.setErrorCode(error.code())
+                    .setErrorMessage("tierstream does not support transactions; remove transactional.id");
+        }
+        NodeInfo node = brokers.findNode(brokers.chooseCoordinator(request.key()));
+        return node == null
+                ? response.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code())
+                : response.setNodeId(node.nodeId())
+                        .setHost(node.address().host())
+                        .setPort(node.kafkaPort());
+    }
+
+    private CompletableFuture<MetadataResponseTopic> describeStream(
+            StreamInfo stream, Brokers brokers, boolean withEpochs) {
+        return stream.config().isPartitioned()
+                ? describeTopic(stream.name(), brokers, withEpochs)
+                : completedFuture(describePartitions(stream, List.of(), brokers, withEpochs));
+    }
+
+    /** Prefers the controller's answer, but does not leave a client without leaders while the controller has none. */
+    private CompletableFuture<MetadataResponseTopic> describeTopic(String name, Brokers brokers, boolean withEpochs) {
+        return backend.getLayouts().getRecentLayout(name).handle((layout, error) -> {
+            if (error == null) {
+                // Without an epoch, a client would not validate its position, so a cached layout has one too.
+                return describePartitions(layout.stream(), layout.segments(), brokers, withEpochs);
+            }
+            Errors code = KafkaErrors.convertTopicError(error).error();
+            Errors topicCode = switch (code) {
+                case NOT_LEADER_OR_FOLLOWER -> Errors.LEADER_NOT_AVAILABLE;
+                case INVALID_REQUEST -> Errors.INVALID_TOPIC_EXCEPTION;
+                default -> code;
+            };
+            return new MetadataResponseTopic().setName(name).setErrorCode(topicCode.code());
+        });
+    }
+
+    /** The entries are created while the response is encoded, so that a waiting response holds only the shared layout. */
+    private MetadataResponseTopic describePartitions(
+            StreamInfo stream, List<SegmentInfo> segments, Brokers brokers, boolean withEpochs) {
+        int partitionCount = backend.getConfig().countPartitions(stream);
+        int leaderEpoch = withEpochs && stream.config().isPartitioned()
+                ? LeaderEpochs.computeEpoch(stream.streamId())
+                : LeaderEpochs.NONE;
+        // A new topic id lets a client accept fewer partitions, and the lower epoch of a cluster which has replaced its
+        // own.
+        var topic = new MetadataResponseTopic()
+                .setName(stream.name())
+                .setTopicId(new Uuid(stream.streamId(), stream.nonce()));
+        return topic.setPartitions(new AbstractList<>() {
+            @Override
+            public int size() {
+                return partitionCount;
+            }
+
+            @Override
+            public MetadataResponsePartition get(int partition) {
+                Objects.checkIndex(partition, partitionCount);
+                int leaderId = stream.config().isPartitioned()
+                        ? brokers.chooseLeader(segments.get(partition))
+                        : brokers.chooseBroker(stream.streamId() * Partitions.MAX_COUNT + partition);
+                return new MetadataResponsePartition()
+                        .setPartitionIndex(partition)
+                        .setLeaderId(leaderId)
+                        .setLeaderEpoch(leaderEpoch)
+                        .setReplicaNodes(List.of(leaderId))
+                        .setIsrNodes(List.of(leaderId));
+            }
+        });
+    }
+}

@@ -1,0 +1,57 @@
+package io.tierstream.kafka.backend;
+
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.SegmentInfo;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The running nodes with a Kafka listener, and which of them clients are sent to. Any broker serves any partition, so a
+ * stale choice of a leader costs only a network hop.
+ */
+public record Brokers(ClusterView view, List<NodeInfo> nodes) {
+    public static final int NO_BROKER = -1;
+
+    static Brokers of(ClusterView view) {
+        return new Brokers(
+                view,
+                view.members().stream()
+                        .filter(Member::isRunning)
+                        .map(Member::node)
+                        .filter(node -> node.kafkaPort() > 0)
+                        .toList());
+    }
+
+    /** Returns the node id of the segment's owner, or of another broker while the owner is not one. */
+    public int chooseLeader(SegmentInfo segment) {
+        int ownerId = segment.containerId() < view.containers().size()
+                ? view.containers().get(segment.containerId()).nodeId()
+                : NO_BROKER;
+        return findNode(ownerId) == null ? chooseBroker(segment.segmentId()) : ownerId;
+    }
+
+    public int chooseCoordinator(String groupId) {
+        return chooseBroker(groupId.hashCode());
+    }
+
+    /** Chooses by rendezvous hashing, so that a node that joins or leaves moves only its own share of the keys. */
+    public int chooseBroker(long key) {
+        long seed = new SplittableRandom(key).nextLong();
+        return nodes.stream()
+                .map(NodeInfo::nodeId)
+                .max(Comparator.comparingLong(nodeId -> new SplittableRandom(seed + nodeId).nextLong()))
+                .orElse(NO_BROKER);
+    }
+
+    @Nullable
+    public NodeInfo findNode(int nodeId) {
+        return nodes.stream()
+                .filter(node -> node.nodeId() == nodeId)
+                .findFirst()
+                .orElse(null);
+    }
+}

@@ -1,0 +1,181 @@
+package io.tierstream.kafka.fetch;
+
+import io.tierstream.kafka.backend.LeaderEpochs;
+import io.tierstream.client.Event;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.SegmentInfo;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.BaseRecords;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.ApiError;
+import org.jspecify.annotations.Nullable;
+
+/** One consumer's position in one partition, and the events that have been read ahead of it. */
+final class PartitionCursor {
+    static final long WATERMARK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long UNKNOWN_WATERMARK = -1;
+
+    private final Deque<BufferedEvents> buffer = new ArrayDeque<>();
+    private long nextOffset;
+    private long receivedOffset;
+    private long bufferedBytes;
+
+    /** The consumer's {@link LeaderEpochs epoch}, which is checked when the position is located, and which its batches carry. */
+    int leaderEpoch = LeaderEpochs.NONE;
+
+    /** The segment that is being read, or null while the position is being located. */
+    @Nullable
+    SegmentInfo segment;
+
+    /** The partition offset of that segment's offset 0. */
+    long baseOffset;
+
+    /** The stream as of the time when the position was located. */
+    @Nullable
+    Layout layout;
+
+    /** A lower bound on the partition's end. */
+    private long highWatermark = UNKNOWN_WATERMARK;
+
+    /** When the owner last reported the partition's end. */
+    long watermarkNanos;
+
+    boolean refreshing;
+    long requestNanos;
+
+    /** The reason why the cursor cannot continue, which follows its buffered events. */
+    @Nullable
+    ApiError error;
+
+    /** Consecutive events, and the action that returns their share of the reader's buffer. */
+    private static final class BufferedEvents {
+        final long firstOffset;
+        final List<Event> events;
+        final Runnable releaseAction;
+        int nextIndex;
+
+        BufferedEvents(long firstOffset, List<Event> events, Runnable releaseAction) {
+            this.firstOffset = firstOffset;
+            this.events = events;
+            this.releaseAction = releaseAction;
+        }
+    }
+
+    PartitionCursor(long offset) {
+        this.nextOffset = offset;
+        this.receivedOffset = offset;
+    }
+
+    /** Returns the offset of the first event that has not been sent to the consumer. */
+    long getNextOffset() {
+        return nextOffset;
+    }
+
+    /** Returns the offset that follows the buffered events. */
+    long getReceivedOffset() {
+        return receivedOffset;
+    }
+
+    long getBufferedBytes() {
+        return bufferedBytes;
+    }
+
+    /** Clients take a watermark at their position for the partition's end, so a stale one is reported as unknown. */
+    long getHighWatermark() {
+        boolean stale = requestNanos - watermarkNanos > 2 * WATERMARK_INTERVAL_NANOS;
+        return stale && highWatermark == nextOffset ? UNKNOWN_WATERMARK : highWatermark;
+    }
+
+    void confirmWatermark(long endOffset, long nowNanos) {
+        highWatermark = Math.max(highWatermark, endOffset);
+        watermarkNanos = nowNanos;
+        refreshing = false;
+    }
+
+    /** Passes over the offsets before {@code offset} that have no events, if there are any. */
+    void skipTo(long offset) {
+        receivedOffset = Math.max(receivedOffset, offset);
+        highWatermark = Math.max(highWatermark, receivedOffset);
+    }
+
+    /** Buffers the next events of {@link #segment}. */
+    void addEvents(List<Event> events, Runnable releaseAction) {
+        buffer.add(new BufferedEvents(receivedOffset, events, releaseAction));
+        for (Event event : events) {
+            bufferedBytes += FetchedBatch.estimateBytes(event);
+        }
+        receivedOffset += events.size();
+        highWatermark = Math.max(highWatermark, receivedOffset);
+    }
+
+    /** Removes events for a batch of at most {@code maxBytes}, or with {@code atLeastOne} a single larger event. */
+    BaseRecords takeRecords(int maxBytes, boolean atLeastOne) {
+        if (buffer.isEmpty()) {
+            return nextOffset < receivedOffset && highWatermark == receivedOffset
+                    ? takeSkippedOffsets()
+                    : MemoryRecords.EMPTY;
+        }
+        long firstOffset = buffer.element().firstOffset + buffer.element().nextIndex;
+        List<Event> events = new ArrayList<>();
+        long batchBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+        for (BufferedEvents first = buffer.peek(); first != null; first = buffer.peek()) {
+            if (first.firstOffset + first.nextIndex != firstOffset + events.size()) {
+                break;
+            }
+            Event event = first.events.get(first.nextIndex);
+            int eventBytes = FetchedBatch.estimateBytes(event);
+            batchBytes += eventBytes;
+            if (batchBytes > maxBytes && !(atLeastOne && events.isEmpty())) {
+                break;
+            }
+            events.add(event);
+            bufferedBytes -= eventBytes;
+            if (++first.nextIndex == first.events.size()) {
+                buffer.remove().releaseAction.run();
+            }
+        }
+        if (events.isEmpty()) {
+            return MemoryRecords.EMPTY;
+        }
+        nextOffset = firstOffset + events.size();
+        return new FetchedBatch(firstOffset, leaderEpoch, events);
+    }
+
+    /** Returns a batch without records, as compaction leaves in Kafka, which moves the consumer to the partition's end. */
+    private MemoryRecords takeSkippedOffsets() {
+        nextOffset = receivedOffset;
+        ByteBuffer batch = ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+        DefaultRecordBatch.writeEmptyHeader(
+                batch,
+                RecordBatch.MAGIC_VALUE_V2,
+                RecordBatch.NO_PRODUCER_ID,
+                RecordBatch.NO_PRODUCER_EPOCH,
+                RecordBatch.NO_SEQUENCE,
+                nextOffset - 1,
+                nextOffset - 1,
+                leaderEpoch,
+                TimestampType.CREATE_TIME,
+                RecordBatch.NO_TIMESTAMP,
+                false,
+                false);
+        return MemoryRecords.readableRecords(batch.flip());
+    }
+
+    /** Forgets the buffered events, so that {@link #takeRecords} does not take their offsets for skipped ones. */
+    void discardEvents() {
+        while (!buffer.isEmpty()) {
+            buffer.remove().releaseAction.run();
+        }
+        bufferedBytes = 0;
+        receivedOffset = nextOffset;
+    }
+}

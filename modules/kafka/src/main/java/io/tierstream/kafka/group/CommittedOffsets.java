@@ -1,0 +1,272 @@
+package io.tierstream.kafka.group;
+
+import io.tierstream.kafka.backend.LeaderEpochs;
+import io.tierstream.kafka.backend.HeapReservation;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.KafkaErrors;
+import io.tierstream.kafka.backend.ClientKind;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tierstream.client.cluster.Failures;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.kafka.CommittedOffset;
+import io.tierstream.client.kafka.GroupTables;
+import io.tierstream.client.kafka.TableCodec;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.TableMessage.Table;
+import io.tierstream.protocol.message.TableMessage.TableEntry;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Generations;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.rpc.ChangeGuard;
+import io.tierstream.protocol.runtime.Completions;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+
+/** Serves OffsetCommit and OffsetFetch. A commit is acknowledged once the journal has committed it. */
+public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
+    private static final int MAX_METADATA_LENGTH = 4096;
+
+    /** An estimate for a partition's entries in a set and in the response. */
+    private static final int REQUESTED_PARTITION_BYTES = 96;
+
+    public CompletableFuture<OffsetCommitResponseData> commitOffsets(OffsetCommitRequestData request, ChangeGuard guard) {
+        Map<String, CompletableFuture<Layout>> layouts =
+                fetchLayouts(request.topics().stream().map(OffsetCommitRequestTopic::name));
+        return waitForLayouts(layouts)
+                .thenCompose(_ -> coordinator.useGroup(request.groupId(), group -> {
+                    guard.checkLookup();
+                    group.membership.checkCommit(request);
+                    group.removeObsoleteOffsets(backend, this::findKeysOfDeletedTopics);
+                    var response = new OffsetCommitResponseData();
+                    List<TableEntry> entries = new ArrayList<>();
+                    for (OffsetCommitRequestTopic topic : request.topics()) {
+                        var topicResponse = new OffsetCommitResponseTopic().setName(topic.name());
+                        response.topics().add(topicResponse);
+                        for (OffsetCommitRequestPartition partition : topic.partitions()) {
+                            var result =
+                                    new OffsetCommitResponsePartition().setPartitionIndex(partition.partitionIndex());
+                            topicResponse.partitions().add(result);
+                            try {
+                                entries.add(encodeOffset(
+                                        requireNonNull(layouts.get(topic.name()))
+                                                .join(),
+                                        partition));
+                            } catch (RuntimeException exception) {
+                                result.setErrorCode(KafkaErrors.convertTopicError(exception)
+                                        .error()
+                                        .code());
+                            }
+                        }
+                    }
+                    return entries.isEmpty()
+                            ? completedFuture(response)
+                            : group.storeOffsets(backend, entries).thenApply(_ -> response);
+                }));
+    }
+
+    /**
+     * Any failure is that of the whole request, since "no offset" would reset the consumer's position. A consumer names its
+     * partitions. A list of all offsets is for a tool, which may copy them to another topic, so it has no {@link LeaderEpochs}.
+     */
+    public CompletableFuture<OffsetFetchResponseData> fetchOffsets(OffsetFetchRequestData request, ClientKind clientKind) {
+        return HeapReservation.buildResponse(
+                backend.getLoop(), reservation -> fetchOffsets(request, clientKind, reservation));
+    }
+
+    private CompletableFuture<OffsetFetchResponseData> fetchOffsets(
+            OffsetFetchRequestData request, ClientKind clientKind, HeapReservation reservation) {
+        return backend.getLoop()
+                .submitTableRead(() -> coordinator.fetchTable(backend, request.groupId()))
+                .thenCompose(table -> {
+                    Map<String, Set<Integer>> requestedPartitions = collectPartitions(request, reservation);
+                    List<CommittedOffset> offsets = GroupTables.decodeOffsets(table.entries()).stream()
+                            .filter(offset -> request.topics() == null
+                                    || requestedPartitions
+                                            .getOrDefault(offset.topic(), Set.of())
+                                            .contains(offset.partition()))
+                            .toList();
+                    offsets.forEach(offset -> reservation.addEntry(
+                            offset.topic().length() + offset.metadata().length()));
+                    Map<String, CompletableFuture<Layout>> layouts =
+                            fetchLayouts(offsets.stream().map(CommittedOffset::topic));
+                    return waitForLayouts(layouts)
+                            .thenCompose(_ -> Futures.collectResults(offsets.stream()
+                                    .filter(offset -> isCurrent(offset, requireNonNull(layouts.get(offset.topic()))))
+                                    .map(offset ->
+                                            limitToRestoredEnd(offset, requireNonNull(layouts.get(offset.topic()))))
+                                    .toList()))
+                            .thenApply(current -> {
+                                Map<String, Map<Integer, CommittedOffset>> offsetsByTopic = new TreeMap<>();
+                                current.forEach(offset -> offsetsByTopic
+                                        .computeIfAbsent(offset.topic(), _ -> new TreeMap<>())
+                                        .put(offset.partition(), offset));
+                                var response = new OffsetFetchResponseData();
+                                if (request.topics() == null) {
+                                    offsetsByTopic.forEach((topic, committed) -> response.topics()
+                                            .add(describeTopic(topic, committed.keySet(), committed, false)));
+                                } else {
+                                    requestedPartitions.forEach((topic, partitions) -> response.topics()
+                                            .add(describeTopic(
+                                                    topic,
+                                                    partitions,
+                                                    offsetsByTopic.getOrDefault(topic, Map.of()),
+                                                    clientKind == ClientKind.JAVA)));
+                                }
+                                return response;
+                            });
+                });
+    }
+
+    /** A repeated partition is answered once, since each answer can have {@link #MAX_METADATA_LENGTH} characters. */
+    private static Map<String, Set<Integer>> collectPartitions(
+            OffsetFetchRequestData request, HeapReservation reservation) {
+        Map<String, Set<Integer>> partitionsByTopic = new LinkedHashMap<>();
+        if (request.topics() != null) {
+            for (OffsetFetchRequestTopic topic : request.topics()) {
+                reservation.addBytes((long) REQUESTED_PARTITION_BYTES
+                        * topic.partitionIndexes().size());
+                partitionsByTopic
+                        .computeIfAbsent(topic.name(), _ -> new LinkedHashSet<>())
+                        .addAll(topic.partitionIndexes());
+            }
+        }
+        return partitionsByTopic;
+    }
+
+    /** Offsets of an earlier generation are kept, since a restore may not have created their topics yet. */
+    private CompletableFuture<List<String>> findKeysOfDeletedTopics(Table table) {
+        long generation = Generations.getGeneration(backend.getCluster()
+                .getViewTracker()
+                .getView()
+                .containers()
+                .getFirst()
+                .epoch());
+        Map<String, List<String>> keysByTopic = GroupTables.decodeOffsets(table.entries()).stream()
+                .filter(offset -> offset.generation() == generation)
+                .collect(Collectors.groupingBy(
+                        CommittedOffset::topic,
+                        Collectors.mapping(
+                                offset -> GroupTables.formatKey(offset.topic(), offset.partition()),
+                                Collectors.toList())));
+        return Futures.collectResults(keysByTopic.entrySet().stream()
+                        .map(topic -> backend.getCluster()
+                                .fetchLayout(topic.getKey(), false)
+                                .handle((_, error) ->
+                                        error != null && Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)
+                                                ? topic.getValue()
+                                                : List.<String>of()))
+                        .toList())
+                .thenApply(keys -> keys.stream().flatMap(List::stream).toList());
+    }
+
+    /** A restore of format version 1 has reused the offsets of lost records, and an earlier commit must not skip the new ones. */
+    private CompletableFuture<CommittedOffset> limitToRestoredEnd(
+            CommittedOffset offset, CompletableFuture<Layout> layout) {
+        return layout.isCompletedExceptionally()
+                        || !layout.join().stream().config().isPartitioned()
+                        || getGeneration(layout.join()) <= offset.generation()
+                ? completedFuture(offset)
+                : backend.getPartitions()
+                        .limitToGeneration(
+                                layout.join().stream(), offset.partition(), offset.offset(), offset.generation())
+                        .thenApply(offset::withOffset);
+    }
+
+    private static long getGeneration(Layout layout) {
+        return Generations.getGeneration(layout.segments().getFirst().segmentId());
+    }
+
+    private static boolean isCurrent(CommittedOffset offset, CompletableFuture<Layout> layout) {
+        return layout.isCompletedExceptionally()
+                ? !Completions.hasCode(layout.exceptionNow(), ErrorCode.STREAM_NOT_FOUND)
+                : layout.join().stream().streamId() <= offset.streamId();
+    }
+
+    private OffsetFetchResponseTopic describeTopic(
+            String name, Collection<Integer> partitions, Map<Integer, CommittedOffset> committed, boolean withEpochs) {
+        var topic = new OffsetFetchResponseTopic().setName(name);
+        for (int partition : partitions) {
+            CommittedOffset offset = committed.get(partition);
+            topic.partitions()
+                    .add(new OffsetFetchResponsePartition()
+                            .setPartitionIndex(partition)
+                            .setErrorCode(
+                                    (backend.mayRead(name) ? Errors.NONE : Errors.TOPIC_AUTHORIZATION_FAILED).code())
+                            .setCommittedOffset(offset == null ? OffsetFetchResponse.INVALID_OFFSET : offset.offset())
+                            .setCommittedLeaderEpoch(
+                                    offset == null || !withEpochs
+                                            ? LeaderEpochs.NONE
+                                            : LeaderEpochs.computeEpoch(offset.streamId()))
+                            .setMetadata(offset == null ? "" : offset.metadata()));
+        }
+        return topic;
+    }
+
+    private TableEntry encodeOffset(Layout layout, OffsetCommitRequestPartition partition) {
+        StreamInfo stream = layout.stream();
+        if (!backend.mayRead(stream.name())) {
+            throw Errors.TOPIC_AUTHORIZATION_FAILED.exception();
+        }
+        backend.getConfig().checkPartition(stream, partition.partitionIndex());
+        if (partition.committedOffset()
+                != 0) { // A consumer that has returned to 0 keeps the old epoch until its next record.
+            LeaderEpochs.checkEpoch(partition.committedLeaderEpoch(), stream);
+        }
+        String metadata = Objects.requireNonNullElse(partition.committedMetadata(), "");
+        if (metadata.length() > MAX_METADATA_LENGTH) {
+            throw Errors.OFFSET_METADATA_TOO_LARGE.exception();
+        }
+        return TableCodec.encode(
+                GroupTables.formatKey(stream.name(), partition.partitionIndex()),
+                CommittedOffset.class,
+                new CommittedOffset(
+                        stream.name(),
+                        partition.partitionIndex(),
+                        stream.streamId(),
+                        getGeneration(layout),
+                        partition.committedOffset(),
+                        metadata));
+    }
+
+    private Map<String, CompletableFuture<Layout>> fetchLayouts(Stream<String> topics) {
+        return topics.distinct().collect(Collectors.toMap(Function.identity(), backend::fetchLiveLayout));
+    }
+
+    /** Fails only if a layout is temporarily unknown. */
+    private static CompletableFuture<?> waitForLayouts(Map<String, CompletableFuture<Layout>> layouts) {
+        return Futures.collectResults(layouts.values().stream()
+                .map(layout -> layout.handle((_, error) -> {
+                    if (error != null && Failures.unwrapError(error).isRetryable()) {
+                        throw Failures.unwrapError(error);
+                    }
+                    return true;
+                }))
+                .toList());
+    }
+}

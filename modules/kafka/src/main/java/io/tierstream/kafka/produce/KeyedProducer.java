@@ -1,0 +1,163 @@
+package io.tierstream.kafka.produce;
+
+import io.tierstream.kafka.backend.Backend;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tierstream.client.WriterOptions;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.writer.WriterFactory;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes the records of one Kafka producer and partition by key, into an ordered or hashed stream. All producers without
+ * idempotence share one instance, or another with {@code acks=0}. Confined to its event loop.
+ */
+public final class KeyedProducer {
+    /** With {@code acks=0} nothing times out, but segments recognize a resend for 1.5 times this long. */
+    private static final Duration UNACKNOWLEDGED_DELIVERY_TIMEOUT = Duration.ofMinutes(40);
+
+    private final Backend backend;
+    private final StreamInfo stream;
+    private final ProducerKey key;
+    private final Deque<WaitingBatch> waitingBatches = new ArrayDeque<>();
+    private @Nullable ProducerSession session;
+    private boolean opening;
+    private boolean used;
+    private BooleanSupplier latestAbandoned = () -> false;
+
+    private record WaitingBatch(
+            ProducedBatch batch,
+            boolean permanentGap,
+            ProducePipeline pipeline,
+            long pipelineId,
+            BooleanSupplier abandoned,
+            CompletableFuture<CompletableFuture<Void>> dispatch) {}
+
+    public KeyedProducer(Backend backend, StreamInfo stream, ProducerKey key) {
+        this.backend = backend;
+        this.stream = stream;
+        this.key = key;
+    }
+
+    /**
+     * Returns a future that completes when every record of the batch is durable. It fails with {@code OUT_OF_ORDER} if earlier
+     * sequences are missing and may still arrive.
+     */
+    CompletableFuture<Void> appendBatch(
+            ProducedBatch batch, boolean permanentGap, ProducePipeline pipeline, BooleanSupplier abandoned) {
+        used = true;
+        latestAbandoned = abandoned;
+        long pipelineId = pipeline.getId(); // It can change while the batch waits for a session.
+        if (session != null && !session.hasFailed()) {
+            CompletableFuture<Void> result = session.tryAppend(batch, permanentGap, pipeline, pipelineId, abandoned);
+            if (result != null) {
+                return result;
+            }
+            if (!session.isIdle()) {
+                return refuseBatch(batch);
+            }
+        }
+        // Another node may have advanced the progress.
+        var waiting = new WaitingBatch(batch, permanentGap, pipeline, pipelineId, abandoned, new CompletableFuture<>());
+        waitingBatches.add(waiting);
+        openSession();
+        return waiting.dispatch.thenCompose(Function.identity());
+    }
+
+    public boolean isThrottled() {
+        return session != null && session.isThrottled();
+    }
+
+    /** Returns whether the connection of the latest batch has closed. */
+    public boolean isDisconnected() {
+        return latestAbandoned.getAsBoolean();
+    }
+
+    /** Closes the session if it was not used since the previous call, and returns whether it did. */
+    public boolean closeIfUnused() {
+        boolean closed = !used && closeIfIdle();
+        used = false;
+        return closed;
+    }
+
+    /** Closes the session unless a batch is in flight or it has a quota debt, and returns whether it did. */
+    public boolean closeIfIdle() {
+        boolean idle = !opening && waitingBatches.isEmpty() && (session == null || session.isIdle()) && !isThrottled();
+        if (idle) {
+            closeSession();
+        }
+        return idle;
+    }
+
+    /** Fails the batches in flight. */
+    public void closeSession() {
+        if (session != null) {
+            session.close();
+            session = null;
+        }
+    }
+
+    private void openSession() {
+        if (opening) {
+            return;
+        }
+        opening = true;
+        closeSession();
+        Futures.handleOutcome(backend.getCluster().getLoop(), createSession(), this::startSession, error -> {
+            if (!key.isExpirable() && error.isRetryable() && !backend.isRevoked()) {
+                backend.getCluster().getLoop().schedule(Backend.RETRY_DELAY.toNanos(), () -> {
+                    opening = false;
+                    openSession();
+                });
+                return;
+            }
+            opening = false;
+            while (!waitingBatches.isEmpty()) {
+                waitingBatches.remove().dispatch.completeExceptionally(error);
+            }
+        });
+    }
+
+    private void startSession(ProducerSession opened) {
+        opening = false;
+        session = opened;
+        while (!waitingBatches.isEmpty()) {
+            WaitingBatch waiting = waitingBatches.remove();
+            if (waiting.abandoned.getAsBoolean()) {
+                waiting.dispatch.completeExceptionally(KeyedSession.createAbandonedException(waiting.batch));
+                continue;
+            }
+            CompletableFuture<Void> result = opened.tryAppend(
+                    waiting.batch, waiting.permanentGap, waiting.pipeline, waiting.pipelineId, waiting.abandoned);
+            waiting.dispatch.complete(result == null ? refuseBatch(waiting.batch) : result);
+        }
+    }
+
+    private static CompletableFuture<Void> refuseBatch(ProducedBatch batch) {
+        return failedFuture(new TierstreamException(ErrorCode.OUT_OF_ORDER, KeyedSession.describeGap(batch)));
+    }
+
+    private CompletableFuture<ProducerSession> createSession() {
+        WriterOptions options = WriterOptions.DEFAULT.withDeliveryTimeout(
+                key.isExpirable() ? Backend.REQUEST_TIMEOUT : UNACKNOWLEDGED_DELIVERY_TIMEOUT);
+        WriterFactory factory = ProducerPool.of(backend).getWriterFactory();
+        if (key.producerId() < 0) {
+            return factory.openWriters(stream, options, 2)
+                    .thenApply(writers -> new KeyedWindow(
+                            backend.getCluster().getLoop(), writers.getFirst(), writers.getLast(), key.isExpirable()));
+        }
+        return ProducerProgress.fetchProgress(backend.getCluster(), key)
+                .thenCompose(progress -> factory.openWriter(
+                                stream, options.withCallerSequences(progress.formatWriterId(key)))
+                        .thenApply(writer -> new KeyedSession(writer, progress)));
+    }
+}

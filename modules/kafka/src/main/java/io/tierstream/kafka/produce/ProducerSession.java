@@ -1,0 +1,33 @@
+package io.tierstream.kafka.produce;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The open native writers of a {@link KeyedProducer}. Confined to its event loop. */
+sealed interface ProducerSession permits KeyedSession, KeyedWindow {
+    /**
+     * Returns a future that completes when every record of {@code batch} is durable, or null if earlier sequences are missing, and
+     * the answer could change when they arrive.
+     *
+     * @param pipeline identifies the connection
+     */
+    @Nullable
+    CompletableFuture<Void> tryAppend(
+            ProducedBatch batch,
+            boolean permanentGap,
+            ProducePipeline pipeline,
+            long pipelineId,
+            BooleanSupplier abandoned);
+
+    boolean hasFailed();
+
+    /** Returns whether no batch is unanswered. */
+    boolean isIdle();
+
+    /** Returns whether the session is ahead of its stream's quota. */
+    boolean isThrottled();
+
+    /** Fails the batches in flight. */
+    void close();
+}
