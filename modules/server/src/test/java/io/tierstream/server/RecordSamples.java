@@ -54,11 +54,16 @@ final class RecordSamples {
 
     /** The present names of the types that have moved since their first sample, by their name in the samples. */
     private static final Map<String, String> MOVED_TYPES = Map.of(
-            "kafka.CommittedOffsets$CommittedOffset", "client.kafka.CommittedOffset",
-            "kafka.GroupSnapshot", "client.kafka.GroupSnapshot",
-"kafka.ProducerProgress$Progress", "kafka.produce.ProducerProgress$Progress",
-"kafka.ProducerProgress$Reservations", "kafka.produce.ProducerProgress$Reservations",
-"kafka.ProducerProgress$OvertakenBatches", "kafka.produce.ProducerProgress$OvertakenBatches");
+            "kafka.CommittedOffsets$CommittedOffset",
+            "client.kafka.CommittedOffset",
+            "kafka.GroupSnapshot",
+            "client.kafka.GroupSnapshot",
+            "kafka.ProducerProgress$Progress",
+            "kafka.produce.ProducerProgress$Progress",
+            "kafka.ProducerProgress$Reservations",
+            "kafka.produce.ProducerProgress$Reservations",
+            "kafka.ProducerProgress$OvertakenBatches",
+            "kafka.produce.ProducerProgress$OvertakenBatches");
 
     private final Random random;
 
@@ -96,7 +101,8 @@ final class RecordSamples {
     }
 
     /** The name seeds the samples, so those of {@code kafka.produce} keep their earlier package. */
-private static String getTypeName(Class<?> type) { return type.getName().replace(PACKAGE_PREFIX, "").replace("kafka.produce.", "kafka.");
+    private static String getTypeName(Class<?> type) {
+        return type.getName().replace(PACKAGE_PREFIX, "").replace("kafka.produce.", "kafka.");
     }
 
     private static void collectTypes(Type type, Set<Class<?>> types) {

@@ -1,7 +1,5 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.backend.KafkaLoop;
-import io.tierstream.kafka.group.GroupRequests;
 import static io.tierstream.kafka.KafkaChannels.createHeader;
 import static io.tierstream.kafka.KafkaChannels.writeRequest;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
@@ -11,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tierstream.client.partition.TableHandle;
+import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.group.GroupRequests;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import java.time.Duration;

@@ -1,10 +1,5 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.fetch.FetchSession;
-import io.tierstream.kafka.backend.KafkaLoop;
-import io.tierstream.kafka.group.GroupRequests;
-import io.tierstream.kafka.backend.ClientKind;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.fetch.FetchSession;
+import io.tierstream.kafka.group.GroupRequests;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.testkit.SimulatedObjectStore;

@@ -1,18 +1,18 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.group.GroupCoordinator;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.KafkaLoop;
-import io.tierstream.kafka.backend.KafkaErrors;
-import io.tierstream.kafka.group.GroupRequests;
-import io.tierstream.kafka.backend.ClientKind;
-import io.tierstream.kafka.backend.HeapLimit;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.kafka.GroupSnapshot;
 import io.tierstream.client.partition.TableHandle;
 import io.tierstream.client.reader.ReadMemory;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.backend.HeapLimit;
+import io.tierstream.kafka.backend.KafkaErrors;
+import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.group.GroupCoordinator;
+import io.tierstream.kafka.group.GroupRequests;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Response;

@@ -1,10 +1,10 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.connection.KafkaConnection;
-import io.tierstream.kafka.backend.KafkaLoop;
-import io.tierstream.kafka.group.GroupRequests;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.connection.KafkaConnection;
+import io.tierstream.kafka.group.GroupRequests;
 import io.tierstream.protocol.security.EdgeSecurity;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

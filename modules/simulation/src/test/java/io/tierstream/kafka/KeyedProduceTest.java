@@ -1,12 +1,12 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.produce.SequenceGaps;
-import io.tierstream.kafka.produce.ProduceRequests;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.produce.ProducePipeline;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.produce.ProducePipeline;
+import io.tierstream.kafka.produce.ProduceRequests;
+import io.tierstream.kafka.produce.SequenceGaps;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;

@@ -1,15 +1,15 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.fetch.OffsetQueries;
-import io.tierstream.kafka.group.GroupCoordinator;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.group.CommittedOffsets;
-import io.tierstream.kafka.backend.ClientKind;
-import io.tierstream.kafka.admin.TopicRequests;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.kafka.KafkaGroupQuery;
+import io.tierstream.kafka.admin.TopicRequests;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.fetch.OffsetQueries;
+import io.tierstream.kafka.group.CommittedOffsets;
+import io.tierstream.kafka.group.GroupCoordinator;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import java.time.Duration;

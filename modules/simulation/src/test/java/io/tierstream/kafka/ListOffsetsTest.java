@@ -1,12 +1,12 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.fetch.OffsetQueries;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.ClientKind;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.fetch.OffsetQueries;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;

@@ -1,9 +1,5 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.group.JoinProtocol;
-import io.tierstream.kafka.group.GroupCoordinator;
-import io.tierstream.kafka.fetch.FetchSession;
-import io.tierstream.kafka.backend.ClientKind;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.client.kafka.GroupSnapshot.MemberSettings;
 import io.tierstream.client.kafka.GroupSnapshot.Protocol;
+import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.fetch.FetchSession;
+import io.tierstream.kafka.group.GroupCoordinator;
+import io.tierstream.kafka.group.JoinProtocol;
 import io.tierstream.protocol.model.Bytes;
 import java.time.Duration;
 import java.util.List;

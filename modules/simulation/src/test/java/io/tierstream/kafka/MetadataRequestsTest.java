@@ -1,15 +1,15 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.backend.LeaderEpochs;
-import io.tierstream.kafka.admin.MetadataRequests;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.KafkaLoop;
-import io.tierstream.kafka.backend.ClientKind;
-import io.tierstream.kafka.connection.SupportedApis;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.cluster.Futures;
+import io.tierstream.kafka.admin.MetadataRequests;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.backend.LeaderEpochs;
+import io.tierstream.kafka.connection.SupportedApis;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.NodeInfo;

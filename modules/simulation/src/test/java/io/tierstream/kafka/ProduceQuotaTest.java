@@ -1,8 +1,5 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.backend.KafkaLoop;
-import io.tierstream.kafka.produce.ProducePipeline;
-import io.tierstream.kafka.group.GroupRequests;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +10,9 @@ import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
+import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.group.GroupRequests;
+import io.tierstream.kafka.produce.ProducePipeline;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamConfig;

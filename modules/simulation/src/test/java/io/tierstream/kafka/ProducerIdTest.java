@@ -1,9 +1,9 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.produce.ProduceRequests;
-import io.tierstream.kafka.produce.ProducePipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.kafka.produce.ProducePipeline;
+import io.tierstream.kafka.produce.ProduceRequests;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.runtime.Service;
 import java.util.Set;

@@ -1,10 +1,10 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.backend.Backend;
 import static io.tierstream.kafka.SimulatedListeners.KEY_COUNT;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.kafka.backend.Backend;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.testkit.SimulatedProcess;

@@ -1,11 +1,5 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.fetch.OffsetQueries;
-import io.tierstream.kafka.backend.LeaderEpochs;
-import io.tierstream.kafka.group.GroupCoordinator;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.group.CommittedOffsets;
-import io.tierstream.kafka.backend.ClientKind;
 import static io.tierstream.kafka.SimulatedListeners.TIMEOUT;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +11,12 @@ import io.tierstream.client.KafkaGroupDescription.Partition;
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.kafka.KafkaGroupQuery;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.backend.LeaderEpochs;
+import io.tierstream.kafka.fetch.OffsetQueries;
+import io.tierstream.kafka.group.CommittedOffsets;
+import io.tierstream.kafka.group.GroupCoordinator;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RestoreMessage.BeginRestore;

@@ -1,9 +1,9 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.produce.ProduceRequests;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.kafka.produce.ProduceRequests;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.SegmentMessage.AwaitTiered;

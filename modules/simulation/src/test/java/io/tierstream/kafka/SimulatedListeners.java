@@ -1,16 +1,16 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.backend.KafkaConfig;
-import io.tierstream.kafka.produce.ProduceRequests;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.ListenerHeap;
-import io.tierstream.kafka.backend.KafkaLoop;
-import io.tierstream.kafka.produce.ProducePipeline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.reader.ReadMemory;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.KafkaConfig;
+import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.backend.ListenerHeap;
+import io.tierstream.kafka.produce.ProducePipeline;
+import io.tierstream.kafka.produce.ProduceRequests;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;

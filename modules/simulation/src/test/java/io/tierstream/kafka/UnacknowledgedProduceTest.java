@@ -1,8 +1,5 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.produce.ProducerPool;
-import io.tierstream.kafka.backend.KafkaLoop;
-import io.tierstream.kafka.group.GroupRequests;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.client.writer.StreamWriter;
+import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.group.GroupRequests;
+import io.tierstream.kafka.produce.ProducerPool;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.security.SimulatedToken;
@@ -200,7 +200,8 @@ class UnacknowledgedProduceTest {
     void dropsOnlyTheRecordsInDoubtAfterTheDeduplicationWindow() {
         recreateTopic(false, 0);
         StreamWriter writer = listeners.awaitResult(listeners.callListener(
-                0, backend -> ProducerPool.of(backend).getWriterFactory().openWriter(TOPIC, WriterOptions.DEFAULT, 10)));
+                0,
+                backend -> ProducerPool.of(backend).getWriterFactory().openWriter(TOPIC, WriterOptions.DEFAULT, 10)));
         writer.disableDeliveryTimeout();
         Map<Long, String> outcomes = new TreeMap<>();
 

@@ -1,8 +1,8 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.produce.ProducePipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.kafka.produce.ProducePipeline;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;

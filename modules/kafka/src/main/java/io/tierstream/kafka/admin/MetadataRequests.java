@@ -1,24 +1,24 @@
 package io.tierstream.kafka.admin;
 
-import io.tierstream.kafka.backend.AuthorizedOperations;
-import java.util.HashMap;
-import java.util.Map;
-import io.tierstream.kafka.backend.SharedQuery;
-import io.tierstream.kafka.backend.LeaderEpochs;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.KafkaErrors;
-import io.tierstream.kafka.backend.Brokers;
-import io.tierstream.kafka.backend.ClientKind;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.Futures;
+import io.tierstream.kafka.backend.AuthorizedOperations;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.Brokers;
+import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.backend.KafkaErrors;
+import io.tierstream.kafka.backend.LeaderEpochs;
+import io.tierstream.kafka.backend.SharedQuery;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import java.util.AbstractList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -42,7 +42,7 @@ public record MetadataRequests(Backend backend) {
     /** The optional fields of a response. Requests for all topics share a response only if these are equal. */
     public record Fields(boolean epochs, boolean clusterOperations, boolean topicOperations) {}
 
-private record Listings(Map<Fields, SharedQuery<MetadataResponseData>> queries) implements Backend.Component {}
+    private record Listings(Map<Fields, SharedQuery<MetadataResponseData>> queries) implements Backend.Component {}
 
     public CompletableFuture<MetadataResponseData> describeCluster(
             MetadataRequestData request, short version, ClientKind clientKind) {
@@ -61,7 +61,12 @@ private record Listings(Map<Fields, SharedQuery<MetadataResponseData>> queries) 
                 .thenCompose(brokers -> describeTopics(request, allTopics, brokers, withEpochs));
         var fields = new Fields(
                 withEpochs, request.includeClusterAuthorizedOperations(), request.includeTopicAuthorizedOperations());
-        return allTopics ? backend.getComponent(Listings.class, _ -> new Listings(new HashMap<>())).queries().computeIfAbsent(fields, _ -> new SharedQuery<>()).fetchResult(query) : query.get();
+        return allTopics
+                ? backend.getComponent(Listings.class, _ -> new Listings(new HashMap<>()))
+                        .queries()
+                        .computeIfAbsent(fields, _ -> new SharedQuery<>())
+                        .fetchResult(query)
+                : query.get();
     }
 
     private CompletableFuture<MetadataResponseData> describeTopics(

@@ -1,13 +1,13 @@
 package io.tierstream.kafka.admin;
 
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.KafkaErrors;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.KafkaErrors;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.StreamConfig;
@@ -72,7 +72,8 @@ public record TopicRequests(Backend backend) {
             "compression.lz4.level",
             "compression.zstd.level");
 
-    public CompletableFuture<CreateTopicsResponseData> createTopics(CreateTopicsRequestData request, ChangeGuard guard) {
+    public CompletableFuture<CreateTopicsResponseData> createTopics(
+            CreateTopicsRequestData request, ChangeGuard guard) {
         var response = new CreateTopicsResponseData();
         var topicGuard = new TopicChangeGuard(guard);
         return Futures.collectResults(request.topics().stream()
@@ -85,7 +86,8 @@ public record TopicRequests(Backend backend) {
                 .thenApply(results -> response.setTopics(new CreatableTopicResultCollection(results)));
     }
 
-    public CompletableFuture<DeleteTopicsResponseData> deleteTopics(DeleteTopicsRequestData request, ChangeGuard guard) {
+    public CompletableFuture<DeleteTopicsResponseData> deleteTopics(
+            DeleteTopicsRequestData request, ChangeGuard guard) {
         var topicGuard = new TopicChangeGuard(guard);
         return Futures.collectResults(request.topicNames().stream()
                         .distinct()

@@ -8,7 +8,8 @@ import org.apache.kafka.common.acl.AclOperation;
 /** Encodes a token's rights as the bit fields in which Kafka lists the operations that a caller may run. */
 public final class AuthorizedOperations {
     /** A token without the read right gets no description of a group. */
-    public static final int GROUP_OPERATIONS = encodeOperations(AclOperation.READ, AclOperation.DESCRIBE, AclOperation.DELETE);
+    public static final int GROUP_OPERATIONS =
+            encodeOperations(AclOperation.READ, AclOperation.DESCRIBE, AclOperation.DELETE);
 
     private AuthorizedOperations() {}
 

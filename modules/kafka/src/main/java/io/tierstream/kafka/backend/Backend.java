@@ -1,32 +1,21 @@
 package io.tierstream.kafka.backend;
 
-import java.util.function.Function;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.partition.LayoutCache;
 import io.tierstream.client.partition.PartitionClient;
-import io.tierstream.client.partition.PartitionWriter;
-import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
-import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Right;
-import io.tierstream.protocol.model.StreamInfo;
-import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.TokenInfo;
 import io.tierstream.protocol.runtime.Timer;
 import io.tierstream.protocol.security.EdgeSession;
 import io.tierstream.protocol.security.IdleConnectionLimiter;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
-import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.protocol.Errors;
 
 /** The client state machines of one token on one event loop. The services that they call enforce its rights. */
 public final class Backend {
@@ -45,10 +34,10 @@ public final class Backend {
     private final ClusterClient cluster;
     private final LayoutCache layouts;
     private final PartitionClient partitions;
-    
+
     private final PeerProbe peerProbe;
     private final Map<Class<?>, Component> components = new LinkedHashMap<>();
-private boolean revoked;
+    private boolean revoked;
 
     /** The container that has last confirmed a layout. It is asked first, so that an unavailable one does not delay every request. */
     private int confirmingContainerId = -1;
@@ -78,7 +67,7 @@ private boolean revoked;
         this.peerProbe = new PeerProbe(loop, cluster.getLoop());
         this.layouts = new LayoutCache(cluster);
         this.partitions = new PartitionClient(cluster, layouts);
-        }
+    }
 
     public KafkaLoop getLoop() {
         return loop;
@@ -159,28 +148,30 @@ private boolean revoked;
         return partitions;
     }
 
-public PeerProbe getPeerProbe() { return peerProbe; }
-
-/** Returns the component of {@code type}, which {@code factory} creates at the first call. */
-public <T extends Component> T getComponent(Class<T> type, Function<Backend, T> factory) {
-    return type.cast(components.computeIfAbsent(type, _ -> factory.apply(this)));
-}
-
-public boolean closeIdleProducer() {
-    return components.values().stream().anyMatch(Component::closeIdleProducer);
-}
-
-/** Returns true if the backend has closed, which it does one call after its token was revoked, when its last requests have failed. */
-boolean sweep() {
-    boolean closing = revoked;
-    for (Component component : List.copyOf(components.values())) {
-        closing &= component.sweep(revoked);
+    public PeerProbe getPeerProbe() {
+        return peerProbe;
     }
-    if (closing) {
-        components.values().forEach(Component::close);
-        cluster.close();
+
+    /** Returns the component of {@code type}, which {@code factory} creates at the first call. */
+    public <T extends Component> T getComponent(Class<T> type, Function<Backend, T> factory) {
+        return type.cast(components.computeIfAbsent(type, _ -> factory.apply(this)));
     }
-    revoked = session.isRevoked();
-    return closing;
-}
+
+    public boolean closeIdleProducer() {
+        return components.values().stream().anyMatch(Component::closeIdleProducer);
+    }
+
+    /** Returns true if the backend has closed, which it does one call after its token was revoked, when its last requests have failed. */
+    boolean sweep() {
+        boolean closing = revoked;
+        for (Component component : List.copyOf(components.values())) {
+            closing &= component.sweep(revoked);
+        }
+        if (closing) {
+            components.values().forEach(Component::close);
+            cluster.close();
+        }
+        revoked = session.isRevoked();
+        return closing;
+    }
 }

@@ -14,7 +14,8 @@ public final class ContainerProbe {
     private ContainerProbe() {}
 
     /** Asks {@code preferredId}, and after each interval one more container. Returns the id of the first that answers. */
-    public static CompletableFuture<Integer> findReadyContainer(ClusterClient cluster, int preferredId, int containerCount) {
+    public static CompletableFuture<Integer> findReadyContainer(
+            ClusterClient cluster, int preferredId, int containerCount) {
         var result = new CompletableFuture<Integer>();
         sendProbe(cluster, preferredId, containerCount, 0, result);
         return result;

@@ -1,13 +1,13 @@
 package io.tierstream.kafka.fetch;
 
-import io.tierstream.kafka.backend.CursorOwner;
-import io.tierstream.kafka.backend.LeaderEpochs;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.KafkaLoop;
-import io.tierstream.kafka.backend.ClientKind;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.reader.ReadMemory;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.backend.CursorOwner;
+import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.backend.LeaderEpochs;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Timer;
 import java.util.ArrayList;

@@ -1,16 +1,16 @@
 package io.tierstream.kafka.fetch;
 
-import io.tierstream.kafka.backend.LeaderEpochs;
-import io.tierstream.kafka.backend.KafkaConfig;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.KafkaErrors;
-import io.tierstream.kafka.backend.ClientKind;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.client.partition.PartitionClient.Link;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.backend.KafkaConfig;
+import io.tierstream.kafka.backend.KafkaErrors;
+import io.tierstream.kafka.backend.LeaderEpochs;
 import io.tierstream.kafka.fetch.TimestampSearch.Match;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.FutureEventTimes;
@@ -77,7 +77,8 @@ public final class OffsetQueries {
                 });
     }
 
-    public CompletableFuture<ListOffsetsResponseData> listOffsets(ListOffsetsRequestData request, ClientKind clientKind) {
+    public CompletableFuture<ListOffsetsResponseData> listOffsets(
+            ListOffsetsRequestData request, ClientKind clientKind) {
         var response = new ListOffsetsResponseData();
         List<CompletableFuture<?>> results = new ArrayList<>();
         List<CompletableFuture<List<ListOffsetsTopicResponse>>> causes = new ArrayList<>();

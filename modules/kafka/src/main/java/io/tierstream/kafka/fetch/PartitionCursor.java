@@ -1,7 +1,7 @@
 package io.tierstream.kafka.fetch;
 
-import io.tierstream.kafka.backend.LeaderEpochs;
 import io.tierstream.client.Event;
+import io.tierstream.kafka.backend.LeaderEpochs;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.SegmentInfo;
 import java.nio.ByteBuffer;

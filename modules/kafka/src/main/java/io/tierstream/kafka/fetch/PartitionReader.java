@@ -1,7 +1,5 @@
 package io.tierstream.kafka.fetch;
 
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.KafkaErrors;
 import static java.util.Objects.requireNonNull;
 
 import io.tierstream.client.Event;
@@ -9,6 +7,8 @@ import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.EventFilter;
 import io.tierstream.client.reader.SegmentReader;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.KafkaErrors;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.Routing;

@@ -18,10 +18,10 @@ final class SearchPositions implements Backend.Component {
     record Position(SegmentInfo segment, long offset) {}
 
     static SearchPositions of(Backend backend) {
-return backend.getComponent(SearchPositions.class, _ -> new SearchPositions());
-}
+        return backend.getComponent(SearchPositions.class, _ -> new SearchPositions());
+    }
 
-void savePosition(Key key, Position position) {
+    void savePosition(Key key, Position position) {
         positions.putLast(key, position);
         if (positions.size() > MAX_POSITION_COUNT) {
             positions.pollFirstEntry();

@@ -1,6 +1,5 @@
 package io.tierstream.kafka.fetch;
 
-import io.tierstream.kafka.backend.Backend;
 import static java.util.Objects.requireNonNull;
 
 import io.tierstream.client.ReaderOptions;
@@ -11,6 +10,7 @@ import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.EventFilter;
 import io.tierstream.client.reader.SegmentReader;
 import io.tierstream.client.reader.StreamCut;
+import io.tierstream.kafka.backend.Backend;
 import io.tierstream.kafka.fetch.SearchPositions.Position;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.ErrorCode;

@@ -1,10 +1,5 @@
 package io.tierstream.kafka.group;
 
-import io.tierstream.kafka.backend.LeaderEpochs;
-import io.tierstream.kafka.backend.HeapReservation;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.KafkaErrors;
-import io.tierstream.kafka.backend.ClientKind;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -13,6 +8,11 @@ import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.kafka.CommittedOffset;
 import io.tierstream.client.kafka.GroupTables;
 import io.tierstream.client.kafka.TableCodec;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.backend.HeapReservation;
+import io.tierstream.kafka.backend.KafkaErrors;
+import io.tierstream.kafka.backend.LeaderEpochs;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.TableMessage.Table;
 import io.tierstream.protocol.message.TableMessage.TableEntry;
@@ -55,7 +55,8 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
     /** An estimate for a partition's entries in a set and in the response. */
     private static final int REQUESTED_PARTITION_BYTES = 96;
 
-    public CompletableFuture<OffsetCommitResponseData> commitOffsets(OffsetCommitRequestData request, ChangeGuard guard) {
+    public CompletableFuture<OffsetCommitResponseData> commitOffsets(
+            OffsetCommitRequestData request, ChangeGuard guard) {
         Map<String, CompletableFuture<Layout>> layouts =
                 fetchLayouts(request.topics().stream().map(OffsetCommitRequestTopic::name));
         return waitForLayouts(layouts)
@@ -94,7 +95,8 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
      * Any failure is that of the whole request, since "no offset" would reset the consumer's position. A consumer names its
      * partitions. A list of all offsets is for a tool, which may copy them to another topic, so it has no {@link LeaderEpochs}.
      */
-    public CompletableFuture<OffsetFetchResponseData> fetchOffsets(OffsetFetchRequestData request, ClientKind clientKind) {
+    public CompletableFuture<OffsetFetchResponseData> fetchOffsets(
+            OffsetFetchRequestData request, ClientKind clientKind) {
         return HeapReservation.buildResponse(
                 backend.getLoop(), reservation -> fetchOffsets(request, clientKind, reservation));
     }

@@ -1,7 +1,5 @@
 package io.tierstream.kafka.group;
 
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.HeapLimit;
 import static io.tierstream.client.kafka.GroupTables.CONTAINER_ID;
 import static io.tierstream.client.kafka.GroupTables.TABLE_PREFIX;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -10,6 +8,8 @@ import io.tierstream.client.kafka.GroupSnapshot;
 import io.tierstream.client.kafka.GroupSnapshot.MemberSettings;
 import io.tierstream.client.kafka.TableCodec;
 import io.tierstream.client.partition.TableHandle;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.HeapLimit;
 import io.tierstream.protocol.message.TableMessage;
 import io.tierstream.protocol.message.TableMessage.ScanTables;
 import io.tierstream.protocol.message.TableMessage.Table;

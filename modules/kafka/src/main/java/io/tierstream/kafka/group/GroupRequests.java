@@ -1,11 +1,5 @@
 package io.tierstream.kafka.group;
 
-import io.tierstream.kafka.backend.HeapReservation;
-import io.tierstream.kafka.backend.AuthorizedOperations;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.KafkaLoop;
-import io.tierstream.kafka.backend.KafkaErrors;
-import io.tierstream.kafka.backend.ClientKind;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.cluster.Futures;
@@ -13,6 +7,12 @@ import io.tierstream.client.kafka.GroupSnapshot;
 import io.tierstream.client.kafka.GroupSnapshot.MemberSettings;
 import io.tierstream.client.kafka.GroupSnapshot.MemberSnapshot;
 import io.tierstream.client.kafka.GroupSnapshot.Protocol;
+import io.tierstream.kafka.backend.AuthorizedOperations;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.backend.HeapReservation;
+import io.tierstream.kafka.backend.KafkaErrors;
+import io.tierstream.kafka.backend.KafkaLoop;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.rpc.ChangeGuard;

@@ -1,6 +1,7 @@
 package io.tierstream.kafka.group;
 
 import io.tierstream.kafka.backend.ClientKind;
+
 /**
  * What the sender of a JoinGroup request understands.
  *

@@ -1,11 +1,11 @@
 package io.tierstream.kafka.produce;
 
-import io.tierstream.kafka.backend.Backend;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tierstream.client.WriterOptions;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.writer.WriterFactory;
+import io.tierstream.kafka.backend.Backend;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;

@@ -1,11 +1,11 @@
 package io.tierstream.kafka.produce;
 
-import io.tierstream.kafka.backend.Backend;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WithdrawableCallback;
+import io.tierstream.kafka.backend.Backend;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;

@@ -1,9 +1,5 @@
 package io.tierstream.kafka.produce;
 
-import io.tierstream.kafka.backend.ProduceMemory;
-import io.tierstream.kafka.backend.ContainerProbe;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.KafkaErrors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -12,6 +8,10 @@ import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.partition.PartitionWriter;
 import io.tierstream.client.partition.UnverifiedRetryException;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.ContainerProbe;
+import io.tierstream.kafka.backend.KafkaErrors;
+import io.tierstream.kafka.backend.ProduceMemory;
 import io.tierstream.kafkabatch.KafkaBatches;
 import io.tierstream.protocol.message.ControllerMessage.AllocateSessionEpoch;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
@@ -197,7 +197,8 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
                 } catch (RuntimeException exception) {
                     ApiError error = KafkaErrors.convertTopicError(exception);
                     if (error.exception() instanceof RetriableException) {
-                        ProducerPool.of(backend).getSequenceGaps()
+                        ProducerPool.of(backend)
+                                .getSequenceGaps()
                                 .forgetRefusals(
                                         new TopicPartition(topic.name(), partition.index())); // It may fill a gap.
                     }
@@ -302,7 +303,8 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
             ProducerKey key = batch.isIdempotent()
                     ? new ProducerKey(streamId, batch.producerId(), partition)
                     : ProducerKey.createUnsequenced(streamId, expirable);
-            return ProducerPool.of(backend).getKeyedProducer(layout.stream(), key)
+            return ProducerPool.of(backend)
+                    .getKeyedProducer(layout.stream(), key)
                     .appendBatch(batch, permanentGap, pipeline, abandoned)
                     .thenApply(_ -> PartitionResult.UNKNOWN_OFFSET);
         }

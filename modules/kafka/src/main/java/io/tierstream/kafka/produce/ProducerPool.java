@@ -1,51 +1,54 @@
 package io.tierstream.kafka.produce;
 
+import io.tierstream.client.partition.PartitionWriter;
+import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.kafka.backend.Backend;
-import java.time.Duration;
-import io.tierstream.protocol.model.ErrorCode;
-import org.apache.kafka.common.protocol.Errors;
-import java.util.HashMap;
-import java.util.HashSet;
 import io.tierstream.kafka.backend.HeapLimit;
-import java.util.Iterator;
 import io.tierstream.kafka.backend.KafkaLoop;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.tierstream.client.partition.PartitionWriter;
-import java.util.Set;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.client.writer.WriterFactory;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.protocol.Errors;
+
 /** The writers of one backend's producers. A closed producer's next batch continues from its stored progress. */
 public final class ProducerPool implements Backend.Component {
-private static final Duration MAX_BATCH_DELAY = Duration.ofMillis(1);
+    private static final Duration MAX_BATCH_DELAY = Duration.ofMillis(1);
 
     /** An estimate for a native writer with a few segment queues, and the producer's progress. */
     static final long KEYED_PRODUCER_BYTES = 8 << 10;
 
     private final Backend backend;
-private final KafkaLoop loop;
-private final WriterFactory writerFactory;
-private final SequenceGaps sequenceGaps;
-private final Map<PartitionKey, PartitionWriter> partitionWriters = new HashMap<>();
-private final Map<ProducerKey, KeyedProducer> keyedProducers = new LinkedHashMap<>(16, 0.75f, true);
-private Set<Long> recentStreamIds = new HashSet<>();
+    private final KafkaLoop loop;
+    private final WriterFactory writerFactory;
+    private final SequenceGaps sequenceGaps;
+    private final Map<PartitionKey, PartitionWriter> partitionWriters = new HashMap<>();
+    private final Map<ProducerKey, KeyedProducer> keyedProducers = new LinkedHashMap<>(16, 0.75f, true);
+    private Set<Long> recentStreamIds = new HashSet<>();
 
-private record PartitionKey(long streamId, int partition) {}
+    private record PartitionKey(long streamId, int partition) {}
 
-private ProducerPool(Backend backend) {
-this.backend = backend;
-this.loop = backend.getLoop();
-this.writerFactory = new WriterFactory(backend.getCluster(), MAX_BATCH_DELAY);
-this.sequenceGaps = new SequenceGaps(loop.getEventLoop(), loop.getHeap().gaps());
-}
+    private ProducerPool(Backend backend) {
+        this.backend = backend;
+        this.loop = backend.getLoop();
+        this.writerFactory = new WriterFactory(backend.getCluster(), MAX_BATCH_DELAY);
+        this.sequenceGaps = new SequenceGaps(loop.getEventLoop(), loop.getHeap().gaps());
+    }
 
-public static ProducerPool of(Backend backend) {
-return backend.getComponent(ProducerPool.class, ProducerPool::new);
-}
+    public static ProducerPool of(Backend backend) {
+        return backend.getComponent(ProducerPool.class, ProducerPool::new);
+    }
 
-public WriterFactory getWriterFactory() { return writerFactory; }
+    public WriterFactory getWriterFactory() {
+        return writerFactory;
+    }
 
     SequenceGaps getSequenceGaps() {
         return sequenceGaps;
@@ -102,8 +105,8 @@ public WriterFactory getWriterFactory() { return writerFactory; }
         return false;
     }
 
-@Override
-public boolean sweep(boolean revoked) {
+    @Override
+    public boolean sweep(boolean revoked) {
         if (revoked) { // Batches with acks=0 have no timeout.
             var error = new TierstreamException(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
             partitionWriters.values().forEach(writer -> writer.failBatches(error));
@@ -117,9 +120,11 @@ public boolean sweep(boolean revoked) {
         keyedProducers.values().removeIf(KeyedProducer::closeIfUnused);
         loop.getHeap().producers().addBytes((keyedProducers.size() - producerCount) * KEYED_PRODUCER_BYTES);
         sequenceGaps.removeExpiredRefusals();
-return keyedProducers.isEmpty();
-}
+        return keyedProducers.isEmpty();
+    }
 
-@Override
-public void close() { sequenceGaps.close(); }
+    @Override
+    public void close() {
+        sequenceGaps.close();
+    }
 }

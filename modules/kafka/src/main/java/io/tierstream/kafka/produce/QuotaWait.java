@@ -42,7 +42,9 @@ record QuotaWait(Backend backend, ProducePipeline pipeline) {
         EventLoop loop = backend.getCluster().getLoop();
         long waitNanos = loop.getNanos() - startNanos;
         if (producers.isEmpty()
-                || producers.stream().noneMatch(producer -> ProducerPool.of(backend).mustWaitForQuota(producer.stream, producer.key))) {
+                || producers.stream()
+                        .noneMatch(
+                                producer -> ProducerPool.of(backend).mustWaitForQuota(producer.stream, producer.key))) {
             result.complete(null);
         } else if (pipeline.isExpired() || waitNanos >= Backend.REQUEST_TIMEOUT.toNanos()) {
             result.completeExceptionally(new TierstreamException(

@@ -1,8 +1,8 @@
 package io.tierstream.kafka.produce;
 
-import io.tierstream.kafka.backend.HeapLimit;
 import static java.util.Objects.requireNonNull;
 
+import io.tierstream.kafka.backend.HeapLimit;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
