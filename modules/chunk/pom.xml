@@ -24,6 +24,12 @@
             <artifactId>tierstream-compression</artifactId>
             <optional>true</optional>
         </dependency>
+        <!-- Only ChunkWriter loads it too, for declared columns. -->
+        <dependency>
+            <groupId>com.fasterxml.jackson.core</groupId>
+            <artifactId>jackson-core</artifactId>
+            <optional>true</optional>
+        </dependency>
         <dependency>
             <groupId>io.tierstream</groupId>
             <artifactId>tierstream-protocol</artifactId>

@@ -19,6 +19,10 @@
             <artifactId>tierstream-compression</artifactId>
         </dependency>
         <dependency>
+            <groupId>com.fasterxml.jackson.core</groupId>
+            <artifactId>jackson-core</artifactId>
+        </dependency>
+        <dependency>
             <groupId>io.tierstream</groupId>
             <artifactId>tierstream-protocol-server</artifactId>
         </dependency>

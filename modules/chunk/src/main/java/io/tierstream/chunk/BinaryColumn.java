@@ -36,7 +36,7 @@ final class BinaryColumn {
 
     void addValue(int repetitionLevel, ByteBuffer buffer, int byteIndex, int length) {
         int entryIndex = entryCount;
-        addLevels(repetitionLevel, column.getMaxDefinitionLevel());
+        addLevels(repetitionLevel, column.maxDefinitionLevel());
         if (entryIndex >= buffers.length) {
             buffers = Arrays.copyOf(buffers, definitionLevels.length);
             byteIndexes = Arrays.copyOf(byteIndexes, definitionLevels.length);
@@ -66,7 +66,7 @@ final class BinaryColumn {
     }
 
     boolean isNull(int entryIndex) {
-        return definitionLevels[entryIndex] != column.getMaxDefinitionLevel();
+        return definitionLevels[entryIndex] != column.maxDefinitionLevel();
     }
 
     /** Returns the length of an entry, which is 0 when it is null. */

@@ -1,5 +1,6 @@
 package io.tierstream.chunk;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -18,8 +19,8 @@ public final class ChunkConcatenation {
     private static final int MAGIC_CHECKSUM = Checksums.computeChecksum(Unpooled.copyInt(ChunkFormat.PARQUET_MAGIC));
 
     private final String objectKey;
-    private final ChunkFooter footer = new ChunkFooter();
     private final List<Slice> slices = new ArrayList<>();
+    private ChunkFooter footer = new ChunkFooter(List.of());
     private long fileOffset = Integer.BYTES;
 
     /** The bytes of a source that the new chunk has, and their CRC32C. */
@@ -32,11 +33,18 @@ public final class ChunkConcatenation {
     /**
      * Adds the chunk that has exactly {@code sourceSlices}, in stored order. {@code tail} ends with its footer.
      *
+     * @return null, without adding the chunk, if its columns differ from those of the first
      * @throws TierstreamException with {@code DATA_CORRUPT} if the footer is damaged or lists other slices
      */
-    public SourceRange addChunk(List<Slice> sourceSlices, ByteBuf tail) {
+    public @Nullable SourceRange addChunk(List<Slice> sourceSlices, ByteBuf tail) {
         String sourceKey = sourceSlices.get(0).objectKey();
-        List<RowGroup> groups = ChunkMetadata.decodeFooter(sourceKey, tail).getRowGroups();
+        ChunkMetadata source = ChunkMetadata.decodeFooter(sourceKey, tail);
+        if (slices.isEmpty()) {
+            footer = new ChunkFooter(source.getSchema());
+        } else if (!footer.getSchema().equals(source.getSchema())) {
+            return null;
+        }
+        List<RowGroup> groups = source.getRowGroups();
         if (groups.size() != sourceSlices.size()) {
             throw ChunkMetadata.createCorruptionError(
                     sourceKey, "rowGroupCount=%d, expected %d".formatted(groups.size(), sourceSlices.size()), null);

@@ -36,29 +36,21 @@ final class ChunkFooter {
     /** The footer version that the Parquet specification asks every writer to state. */
     private static final int PARQUET_VERSION = 1;
 
-    private static final List<SchemaElement> SCHEMA = List.of(
-            new SchemaElement("event").setNum_children(8),
-            annotateString(createLeaf(Column.STREAM, REQUIRED)),
-            createLeaf(Column.SEGMENT_ID, REQUIRED),
-            createLeaf(Column.EVENT_OFFSET, REQUIRED),
-            createLeaf(Column.KEY, OPTIONAL),
-            annotateTimestamp(createLeaf(Column.APPEND_TIME, REQUIRED)),
-            annotateTimestamp(createLeaf(Column.EVENT_TIME, OPTIONAL)),
-            createGroup("headers", OPTIONAL, 1)
-                    .setConverted_type(ConvertedType.LIST)
-                    .setLogicalType(LogicalType.LIST(new ListType())),
-            createGroup("list", REPEATED, 1),
-            createGroup("element", REQUIRED, 2),
-            annotateString(createLeaf(Column.HEADER_NAME, REQUIRED)),
-            createLeaf(Column.HEADER_VALUE, OPTIONAL),
-            createLeaf(Column.VALUE, OPTIONAL));
-
     /** Ascending, with null keys first. */
     private static final List<SortingColumn> SORTING_COLUMNS = List.of(
-            new SortingColumn(Column.KEY.ordinal(), false, true),
-            new SortingColumn(Column.EVENT_OFFSET.ordinal(), false, true));
+            new SortingColumn(BuiltInColumns.KEY.index(), false, true),
+            new SortingColumn(BuiltInColumns.EVENT_OFFSET.index(), false, true));
 
+    private final List<SchemaElement> schema;
     private final List<RowGroup> rowGroups = new ArrayList<>();
+
+    ChunkFooter(List<SchemaElement> schema) {
+        this.schema = schema;
+    }
+
+    List<SchemaElement> getSchema() {
+        return schema;
+    }
 
     /** Adds a row group whose first page is at {@code fileOffset}. */
     void addRowGroup(long fileOffset, int groupRowCount, boolean keyOrder, List<ColumnMetaData> columns) {
@@ -85,7 +77,7 @@ final class ChunkFooter {
     }
 
     ByteBuf encodeFooter() {
-        return encodeFooter(SCHEMA, rowGroups);
+        return encodeFooter(schema, rowGroups);
     }
 
     static RowGroup createRowGroup(long fileOffset, int groupRowCount, List<ColumnMetaData> columns) {
@@ -118,22 +110,5 @@ final class ChunkFooter {
             throw new UncheckedIOException(exception);
         }
         return encoded.writeIntLE(encoded.readableBytes()).writeInt(ChunkFormat.PARQUET_MAGIC);
-    }
-
-    private static SchemaElement createLeaf(Column column, FieldRepetitionType repetition) {
-        return new SchemaElement(column.getLeafName()).setType(column.getType()).setRepetition_type(repetition);
-    }
-
-    private static SchemaElement createGroup(String name, FieldRepetitionType repetition, int childCount) {
-        return new SchemaElement(name).setRepetition_type(repetition).setNum_children(childCount);
-    }
-
-    static SchemaElement annotateString(SchemaElement element) {
-        return element.setConverted_type(ConvertedType.UTF8).setLogicalType(LogicalType.STRING(new StringType()));
-    }
-
-    private static SchemaElement annotateTimestamp(SchemaElement element) {
-        return element.setConverted_type(ConvertedType.TIMESTAMP_MICROS)
-                .setLogicalType(LogicalType.TIMESTAMP(new TimestampType(true, TimeUnit.MICROS(new MicroSeconds()))));
     }
 }

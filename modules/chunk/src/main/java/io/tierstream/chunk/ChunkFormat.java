@@ -5,7 +5,7 @@ package io.tierstream.chunk;
  *
  * <pre>
  * chunk: "PAR1", slices, Parquet footer, footer length, "PAR1"
- * slice: "TSS", u8 version, the pages of each {@link Column}, [{@link PageIndex}]
+ * slice: "TSS", u8 version, the pages of each {@link Column} of the {@link ChunkSchema}, [{@link PageIndex}]
  * </pre>
  *
  * Parquet readers locate pages through the footer, so they never see the bytes before and after the pages of a slice.

@@ -1,5 +1,8 @@
 package io.tierstream.chunk;
 
+import java.util.stream.IntStream;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
 import com.github.luben.zstd.ZstdException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -25,6 +28,7 @@ public final class ChunkMetadata {
     public static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
     private final String objectKey;
+    private final List<SchemaElement> schema;
     private final List<RowGroup> rowGroups;
 
     /** The least and the greatest value of a column, both included. */
@@ -58,9 +62,11 @@ public final class ChunkMetadata {
         ByteBuf readRange(long offset, int length);
     }
 
-    private ChunkMetadata(String objectKey, List<RowGroup> rowGroups) {
+    private ChunkMetadata(String objectKey, FileMetaData footer) {
         this.objectKey = objectKey;
-        this.rowGroups = rowGroups;
+        // Earlier formats have the same columns without field ids.
+        schema = footer.getSchema().size() > ParquetSchema.BUILT_IN.elements().size() ? footer.getSchema() : ParquetSchema.BUILT_IN.elements();
+        rowGroups = footer.getRow_groups();
     }
 
     /** Returns whether the chunk with {@code objectKey} holds the slices of several streams. */
@@ -92,7 +98,7 @@ public final class ChunkMetadata {
             // Thrift reads single bytes, which from a ByteBuf would dominate the type profiles that appends share.
             var input = new ByteArrayInputStream(
                     ByteBufUtil.getBytes(tail, tail.writerIndex() - footerLength, footerLength));
-            return new ChunkMetadata(objectKey, Util.readFileMetaData(input).getRow_groups());
+            return new ChunkMetadata(objectKey, Util.readFileMetaData(input));
         } catch (IOException | IndexOutOfBoundsException exception) {
             throw createCorruptionError(objectKey, String.valueOf(exception.getMessage()), exception);
         }
@@ -103,9 +109,19 @@ public final class ChunkMetadata {
         return rowGroups.stream().map(ChunkMetadata::describeSlice).toList();
     }
 
+    /** Returns the statistics of the declared columns, in order of declaration. */
+    public List<ColumnStatistics> listDeclaredColumns() {
+        int firstIndex = ParquetSchema.BUILT_IN.columns().size();
+        int declaredCount = (rowGroups.get(0).getColumnsSize() - firstIndex) / 2; // Each has a status column too.
+        return IntStream.range(0, declaredCount)
+                .mapToObj(index -> ColumnStatistics.combineSlices(ChunkSchema.getDeclaredFieldId(index),
+                        rowGroups.stream().map(group -> group.getColumns().get(firstIndex + index).getMeta_data()).toList()))
+                .toList();
+    }
+
     /** Returns the values of {@code positionColumn} in the slice with {@code sliceIndex}, in row order. */
     public long[] readColumn(int sliceIndex, PositionColumn positionColumn, RangeReader reader) {
-        Column column = positionColumn == PositionColumn.EVENT_OFFSET ? Column.EVENT_OFFSET : Column.APPEND_TIME;
+        Column column = positionColumn == PositionColumn.EVENT_OFFSET ? BuiltInColumns.EVENT_OFFSET : BuiltInColumns.APPEND_TIME;
         RowGroup group = rowGroups.get(sliceIndex);
         ColumnMetaData metadata = getColumn(group, column);
         ByteBuf input =
@@ -115,6 +131,10 @@ public final class ChunkMetadata {
         } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException | ZstdException exception) {
             throw createCorruptionError(objectKey, String.valueOf(exception.getMessage()), exception);
         }
+    }
+
+    List<SchemaElement> getSchema() {
+        return schema;
     }
 
     List<RowGroup> getRowGroups() {
@@ -129,15 +149,15 @@ public final class ChunkMetadata {
     }
 
     private static SliceStatistics describeSlice(RowGroup group) {
-        Statistics keys = getColumn(group, Column.KEY).getStatistics();
-        Statistics eventTimes = getColumn(group, Column.EVENT_TIME).getStatistics();
+        Statistics keys = getColumn(group, BuiltInColumns.KEY).getStatistics();
+        Statistics eventTimes = getColumn(group, BuiltInColumns.EVENT_TIME).getStatistics();
         return new SliceStatistics(
-                decodeBounds(getColumn(group, Column.SEGMENT_ID).getStatistics())
+                decodeBounds(getColumn(group, BuiltInColumns.SEGMENT_ID).getStatistics())
                         .min(),
                 Math.toIntExact(group.getNum_rows()),
                 group.getFile_offset(),
-                decodeBounds(getColumn(group, Column.EVENT_OFFSET).getStatistics()),
-                decodeBounds(getColumn(group, Column.APPEND_TIME).getStatistics()),
+                decodeBounds(getColumn(group, BuiltInColumns.EVENT_OFFSET).getStatistics()),
+                decodeBounds(getColumn(group, BuiltInColumns.APPEND_TIME).getStatistics()),
                 keys.isSetMin_value()
                         ? new Bounds<>(Bytes.wrap(keys.getMin_value()), Bytes.wrap(keys.getMax_value()))
                         : null,
@@ -147,12 +167,12 @@ public final class ChunkMetadata {
     }
 
     private static ColumnMetaData getColumn(RowGroup group, Column column) {
-        return group.getColumns().get(column.ordinal()).getMeta_data();
+        return group.getColumns().get(column.index()).getMeta_data();
     }
 
     private static Bounds<Long> decodeBounds(Statistics statistics) {
         return new Bounds<>(
-                Unpooled.wrappedBuffer(statistics.getMin_value()).readLongLE(),
-                Unpooled.wrappedBuffer(statistics.getMax_value()).readLongLE());
+                ColumnStatistics.decodeLong(statistics.getMin_value()),
+                ColumnStatistics.decodeLong(statistics.getMax_value()));
     }
 }

@@ -41,7 +41,7 @@ final class ColumnReader {
             int valueIndex = 0;
             for (byte level : page.definitionLevels()) {
                 values[rowIndex++] =
-                        level == column.getMaxDefinitionLevel() ? pageValues[valueIndex++] : EventRecord.NO_EVENT_TIME;
+                        level == column.maxDefinitionLevel() ? pageValues[valueIndex++] : EventRecord.NO_EVENT_TIME;
             }
             checkConsumed(page);
         }
@@ -63,7 +63,7 @@ final class ColumnReader {
         }
         @Nullable Bytes[] keys = new Bytes[rowCount];
         for (int rowIndex = 0; rowIndex < rowCount; ) {
-            Page page = pages.readDataPage(Column.KEY, Encoding.RLE_DICTIONARY, rowCount - rowIndex);
+            Page page = pages.readDataPage(BuiltInColumns.KEY, Encoding.RLE_DICTIONARY, rowCount - rowIndex);
             SliceChecks.checkEqual("key count", page.valueCount(), page.rowCount());
             for (int index : DictionaryEncoding.readIndexes(page.body(), page.rowCount(), dictionary.size())) {
                 keys[rowIndex++] = dictionary.get(index);
@@ -76,13 +76,13 @@ final class ColumnReader {
     private @Nullable Bytes[] readSortedKeys() throws IOException {
         @Nullable Bytes[] keys = new Bytes[rowCount];
         for (int rowIndex = 0; rowIndex < rowCount; ) {
-            Page page = pages.readDataPage(Column.KEY, rowCount - rowIndex);
+            Page page = pages.readDataPage(BuiltInColumns.KEY, rowCount - rowIndex);
             long[] prefixLengths = page.readIntegers();
             long[] suffixLengths = page.readIntegers();
             Bytes key = Bytes.EMPTY;
             int valueIndex = 0;
             for (byte level : page.definitionLevels()) {
-                if (level == Column.KEY.getMaxDefinitionLevel()) {
+                if (level == BuiltInColumns.KEY.maxDefinitionLevel()) {
                     key = readKey(key, prefixLengths[valueIndex], suffixLengths[valueIndex], page.body());
                     keys[rowIndex] = key;
                     valueIndex++;
@@ -98,12 +98,12 @@ final class ColumnReader {
     byte[] @Nullable [] readValues() throws IOException {
         byte[] @Nullable [] values = new byte[rowCount][];
         for (int rowIndex = 0; rowIndex < rowCount; ) {
-            Page page = pages.readDataPage(Column.VALUE, rowCount - rowIndex);
+            Page page = pages.readDataPage(BuiltInColumns.VALUE, rowCount - rowIndex);
             long[] lengths = page.readIntegers();
             ByteBuf body = page.body();
             int valueIndex = 0;
             for (byte level : page.definitionLevels()) {
-                if (level == Column.VALUE.getMaxDefinitionLevel()) {
+                if (level == BuiltInColumns.VALUE.maxDefinitionLevel()) {
                     byte[] value =
                             new byte[SliceChecks.checkRange("length", lengths[valueIndex++], 0, body.readableBytes())];
                     body.readBytes(value);
@@ -128,7 +128,7 @@ final class ColumnReader {
             for (int entryIndex = 0; entryIndex < page.definitionLevels().length; entryIndex++) {
                 byte repetitionLevel = page.repetitionLevels()[entryIndex];
                 byte definitionLevel = page.definitionLevels()[entryIndex];
-                if (definitionLevel == column.getMaxDefinitionLevel()) {
+                if (definitionLevel == column.maxDefinitionLevel()) {
                     int length = SliceChecks.checkRange("length", lengths[valueIndex++], 0, body.limit() - byteIndex);
                     entries.addValue(repetitionLevel, body, byteIndex, length);
                     byteIndex += length;

@@ -1,5 +1,10 @@
 package io.tierstream.chunk;
 
+import static io.tierstream.chunk.ColumnStatistics.encodeLong;
+
+import java.util.DoubleSummaryStatistics;
+import java.util.stream.IntStream;
+import org.apache.parquet.format.Type;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.event.EventRecord;
@@ -21,6 +26,9 @@ final class ColumnWriter {
 
     private static final int PAGE_ENTRY_COUNT = 32 << 10;
 
+    /** Longer strings would enlarge the footer, which every query reads. */
+    private static final int MAX_BOUND_BYTES = 64;
+
     private final PageWriter pages;
 
     // Scratch space for the page in progress.
@@ -32,21 +40,31 @@ final class ColumnWriter {
         this.pages = pages;
     }
 
-    ColumnMetaData writeStreamName(String streamName, int rowCount) {
-        byte[] name = streamName.getBytes(StandardCharsets.UTF_8);
-        pages.writeDictionaryPage(body.clear().writeIntLE(name.length).writeBytes(name));
-        return writeDictionaryIndexes(Column.STREAM, name, rowCount);
+    ColumnMetaData writeConstantText(Column column, String text, int rowCount) {
+        byte[] value = text.getBytes(StandardCharsets.UTF_8);
+        pages.writeDictionaryPage(body.clear().writeIntLE(value.length).writeBytes(value));
+        return writeDictionaryIndexes(column, value, rowCount);
     }
 
     ColumnMetaData writeSegmentId(long segmentId, int rowCount) {
         pages.writeDictionaryPage(body.clear().writeLongLE(segmentId));
-        return writeDictionaryIndexes(Column.SEGMENT_ID, encodePlain(segmentId), rowCount);
+        return writeDictionaryIndexes(BuiltInColumns.SEGMENT_ID, encodeLong(segmentId), rowCount);
     }
 
     /** In a nullable column, {@link EventRecord#NO_EVENT_TIME} stands for null. */
     ColumnMetaData writeLongs(Column column, long[] values) {
-        boolean nullable = column.getMaxDefinitionLevel() > 0;
         byte[] definitionLevels = new byte[values.length];
+        if (column.maxDefinitionLevel() > 0) {
+            for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
+                definitionLevels[rowIndex] = values[rowIndex] == EventRecord.NO_EVENT_TIME ? 0 : column.maxDefinitionLevel();
+            }
+        }
+        return writeIntegers(column, values, definitionLevels);
+    }
+
+    /** Writes a column of longs, or one of booleans that are 0 or 1. Both arrays have an element for each row. */
+    ColumnMetaData writeIntegers(Column column, long[] values, byte[] definitionLevels) {
+        boolean booleans = column.type() == Type.BOOLEAN;
         long min = Long.MAX_VALUE;
         long max = Long.MIN_VALUE;
         int nullCount = values.length;
@@ -56,20 +74,25 @@ final class ColumnWriter {
             int valueCount = 0;
             for (int rowIndex = startIndex; rowIndex < endIndex; rowIndex++) {
                 long value = values[rowIndex];
-                if (!nullable || value != EventRecord.NO_EVENT_TIME) {
-                    definitionLevels[rowIndex] = 1;
+                if (definitionLevels[rowIndex] == column.maxDefinitionLevel()) {
                     integers[valueCount++] = value;
                     min = Math.min(min, value);
                     max = Math.max(max, value);
                 }
             }
             DataPageHeaderV2 header = beginPage(column, definitionLevels, startIndex, endIndex, valueCount);
-            encodeIntegers(valueCount);
+            if (booleans) {
+                DictionaryEncoding.packBits(integers, valueCount, 1, body);
+            } else {
+                encodeIntegers(valueCount);
+            }
             pages.writeDataPage(header, levels, body);
             nullCount -= valueCount;
         }
-        Statistics statistics =
-                nullCount == values.length ? new Statistics() : createStatistics(encodePlain(min), encodePlain(max));
+        int length = booleans ? 1 : Long.BYTES;
+        Statistics statistics = nullCount == values.length
+                ? new Statistics()
+                : createStatistics(Arrays.copyOf(encodeLong(min), length), Arrays.copyOf(encodeLong(max), length));
         return pages.finishColumn(column).setStatistics(statistics.setNull_count(nullCount));
     }
 
@@ -84,42 +107,83 @@ final class ColumnWriter {
         for (int startIndex = 0; startIndex < keyIds.length; startIndex += PAGE_ENTRY_COUNT) {
             int endIndex = Math.min(startIndex + PAGE_ENTRY_COUNT, keyIds.length);
             int valueCount = Math.max(0, endIndex - Math.max(startIndex, nullCount));
-            DataPageHeaderV2 header = beginPage(Column.KEY, definitionLevels, startIndex, endIndex, valueCount);
+            DataPageHeaderV2 header = beginPage(BuiltInColumns.KEY, definitionLevels, startIndex, endIndex, valueCount);
             encodeKeys(keys, keyIds, endIndex - valueCount, valueCount);
             pages.writeDataPage(header, levels, body);
         }
         Statistics statistics = nullCount == keyIds.length
                 ? new Statistics()
                 : createStatistics(keys.copyKey(keyIds[nullCount]), keys.copyKey(keyIds[keyIds.length - 1]));
-        return pages.finishColumn(Column.KEY).setStatistics(statistics.setNull_count(nullCount));
+        return pages.finishColumn(BuiltInColumns.KEY).setStatistics(statistics.setNull_count(nullCount));
     }
 
-    /** Writes the key of each row, in any order. No key is null. */
-    ColumnMetaData writeKeysWithDictionary(KeyDictionary keys, int[] keyIds) {
-        int keyCount = keys.getKeyCount();
-        int[] sortedIds = keys.sortKeyIds();
+    /**
+     * Writes a column of byte arrays or doubles, in any order. It has a dictionary if at least half of its values are repeats.
+     *
+     * @param values those that {@code ids} name, and no others
+     */
+    ColumnMetaData writeInterned(Column column, KeyDictionary values, int[] ids) {
+        byte[] definitionLevels = new byte[ids.length];
+        for (int rowIndex = 0; rowIndex < ids.length; rowIndex++) {
+            definitionLevels[rowIndex] = ids[rowIndex] == KeyDictionary.NULL_KEY_ID ? 0 : column.maxDefinitionLevel();
+        }
+        int nullCount = LevelEncoding.countLevel(definitionLevels, 0, ids.length, 0);
+        int[] sortedIds = values.sortKeyIds();
+        boolean dictionary = nullCount < ids.length && hasEnoughRepeats(values.getKeyCount(), ids.length - nullCount);
+        int[] indexesById = dictionary ? writeDictionary(column, values, sortedIds) : new int[sortedIds.length];
+        for (int startIndex = 0; startIndex < ids.length; startIndex += PAGE_ENTRY_COUNT) {
+            int endIndex = Math.min(startIndex + PAGE_ENTRY_COUNT, ids.length);
+            int valueCount = LevelEncoding.countLevel(definitionLevels, startIndex, endIndex, column.maxDefinitionLevel());
+            DataPageHeaderV2 header = beginPage(column, definitionLevels, startIndex, endIndex, valueCount);
+            IntStream pageIds = Arrays.stream(ids, startIndex, endIndex).filter(id -> id != KeyDictionary.NULL_KEY_ID);
+            if (dictionary) {
+                long[] indexes = pageIds.mapToLong(id -> indexesById[id]).toArray();
+                DictionaryEncoding.writeIndexes(indexes, valueCount, values.getKeyCount(), body);
+            } else {
+                pageIds.forEach(id -> appendPlain(column, values, id));
+            }
+            pages.writeDataPage(header.setEncoding(dictionary ? Encoding.RLE_DICTIONARY : Encoding.PLAIN), levels, body);
+        }
+        Statistics statistics = nullCount == ids.length ? new Statistics() : computeBounds(column, values, sortedIds);
+        return pages.finishColumn(column).setStatistics(statistics.setNull_count(nullCount));
+    }
+
+    /** With fewer than two values for each distinct one, a dictionary saves little. */
+    static boolean hasEnoughRepeats(int distinctCount, int valueCount) {
+        return valueCount >= 2 * distinctCount;
+    }
+
+    /** Returns the index of each id. Sorted values compress better: texts share their start, and decimal fractions their low bytes. */
+    private int[] writeDictionary(Column column, KeyDictionary values, int[] sortedIds) {
         int[] indexesById = new int[sortedIds.length];
         body.clear();
-        for (int index = 0; index < keyCount; index++) {
-            int keyId = sortedIds[index + 1];
-            indexesById[keyId] = index;
-            keys.writeSuffix(keyId, 0, body.writeIntLE(keys.getKeyLength(keyId)));
+        for (int index = 0; index < values.getKeyCount(); index++) {
+            indexesById[sortedIds[index + 1]] = index;
+            appendPlain(column, values, sortedIds[index + 1]);
         }
-        pages.writeCompressedDictionaryPage(body, keyCount);
-        byte[] definitionLevels = new byte[PAGE_ENTRY_COUNT];
-        Arrays.fill(definitionLevels, (byte) 1);
-        for (int startIndex = 0; startIndex < keyIds.length; startIndex += PAGE_ENTRY_COUNT) {
-            int count = Math.min(PAGE_ENTRY_COUNT, keyIds.length - startIndex);
-            integers = LongArrays.grow(integers, count, 0);
-            for (int index = 0; index < count; index++) {
-                integers[index] = indexesById[keyIds[startIndex + index]];
-            }
-            DataPageHeaderV2 header = beginPage(Column.KEY, definitionLevels, 0, count, count);
-            DictionaryEncoding.writeIndexes(integers, count, keyCount, body);
-            pages.writeDataPage(header.setEncoding(Encoding.RLE_DICTIONARY), levels, body);
+        pages.writeCompressedDictionaryPage(body, values.getKeyCount());
+        return indexesById;
+    }
+
+    private void appendPlain(Column column, KeyDictionary values, int id) {
+        values.writeSuffix(id, 0, column.type() == Type.BYTE_ARRAY ? body.writeIntLE(values.getKeyLength(id)) : body);
+    }
+
+    private static Statistics computeBounds(Column column, KeyDictionary values, int[] sortedIds) {
+        if (column.type() == Type.DOUBLE) {
+            DoubleSummaryStatistics range = Arrays.stream(sortedIds, 1, sortedIds.length)
+                    .mapToDouble(id -> Double.longBitsToDouble(ColumnStatistics.decodeLong(values.copyKey(id))))
+                    .summaryStatistics();
+            // Parquet requires bounds of zero to include both signs.
+            return createStatistics(
+                    encodeLong(Double.doubleToLongBits(range.getMin() == 0 ? -0.0 : range.getMin())),
+                    encodeLong(Double.doubleToLongBits(range.getMax() == 0 ? 0.0 : range.getMax())));
         }
-        Statistics statistics = createStatistics(keys.copyKey(sortedIds[1]), keys.copyKey(sortedIds[keyCount]));
-        return pages.finishColumn(Column.KEY).setStatistics(statistics.setNull_count(0));
+        byte[] min = values.copyKey(sortedIds[1]);
+        byte[] max = values.copyKey(sortedIds[sortedIds.length - 1]);
+        return column.equals(BuiltInColumns.KEY) || Math.max(min.length, max.length) <= MAX_BOUND_BYTES
+                ? createStatistics(min, max)
+                : new Statistics();
     }
 
     /** Writes a column without statistics. {@code boundaryListener} gets the next entry index before and after each page. */
@@ -164,9 +228,9 @@ final class ColumnWriter {
         }
         byte[] repetitionLevels = entries.getRepetitionLevels();
         int repetitionBytes = LevelEncoding.writeLevels(
-                repetitionLevels, startIndex, endIndex, column.getMaxRepetitionLevel(), levels.clear());
+                repetitionLevels, startIndex, endIndex, column.maxRepetitionLevel(), levels.clear());
         int definitionBytes = LevelEncoding.writeLevels(
-                entries.getDefinitionLevels(), startIndex, endIndex, column.getMaxDefinitionLevel(), levels);
+                entries.getDefinitionLevels(), startIndex, endIndex, column.maxDefinitionLevel(), levels);
         DataPageHeaderV2 header = createHeader(column, endIndex - startIndex, valueCount, definitionBytes)
                 .setNum_rows(LevelEncoding.countLevel(repetitionLevels, startIndex, endIndex, 0))
                 .setRepetition_levels_byte_length(repetitionBytes);
@@ -179,7 +243,7 @@ final class ColumnWriter {
     private ColumnMetaData writeDictionaryIndexes(Column column, byte[] value, int rowCount) {
         int bitWidth = 1;
         LevelEncoding.writeRun(0, rowCount, body.clear().writeByte(bitWidth));
-        pages.writeDataPage(createHeader(column, rowCount, rowCount, 0), levels.clear(), body);
+        pages.writeDataPage(createHeader(column, rowCount, rowCount, 0).setEncoding(Encoding.RLE_DICTIONARY), levels.clear(), body);
         return pages.finishColumn(column)
                 .setStatistics(createStatistics(value, value).setNull_count(0));
     }
@@ -218,13 +282,13 @@ final class ColumnWriter {
             Column column, byte[] definitionLevels, int startIndex, int endIndex, int valueCount) {
         body.clear();
         int definitionBytes = LevelEncoding.writeLevels(
-                definitionLevels, startIndex, endIndex, column.getMaxDefinitionLevel(), levels.clear());
+                definitionLevels, startIndex, endIndex, column.maxDefinitionLevel(), levels.clear());
         return createHeader(column, endIndex - startIndex, valueCount, definitionBytes);
     }
 
     /** A page of only nulls is PLAIN, the encoding in which zero values are zero bytes. */
     private static DataPageHeaderV2 createHeader(Column column, int entryCount, int valueCount, int definitionBytes) {
-        Encoding encoding = valueCount == 0 ? Encoding.PLAIN : column.getEncoding();
+        Encoding encoding = valueCount == 0 ? Encoding.PLAIN : column.encoding();
         return new DataPageHeaderV2(entryCount, entryCount - valueCount, entryCount, encoding, definitionBytes, 0);
     }
 
@@ -234,12 +298,5 @@ final class ColumnWriter {
                 .setMax_value(max)
                 .setIs_min_value_exact(true)
                 .setIs_max_value_exact(true);
-    }
-
-    private static byte[] encodePlain(long value) {
-        return ByteBuffer.allocate(Long.BYTES)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .putLong(value)
-                .array();
     }
 }

@@ -13,10 +13,15 @@ final class DictionaryEncoding {
     static void writeIndexes(long[] indexes, int count, int dictionarySize, ByteBuf output) {
         int bitWidth = Math.max(1, Integer.SIZE - Integer.numberOfLeadingZeros(dictionarySize - 1));
         Varints.writeUnsigned(createRunHeader(count), output.writeByte(bitWidth));
+        packBits(indexes, count, bitWidth, output);
+    }
+
+    /** Appends the first {@code count} values from the least significant bit, and pads them to a multiple of 8. */
+    static void packBits(long[] values, int count, int bitWidth, ByteBuf output) {
         long bits = 0;
         int bitCount = 0;
         for (int index = 0; index < getGroupCount(count) * GROUP_SIZE; index++) {
-            bits |= (index < count ? indexes[index] : 0) << bitCount;
+            bits |= (index < count ? values[index] : 0) << bitCount;
             for (bitCount += bitWidth; bitCount >= Byte.SIZE; bitCount -= Byte.SIZE) {
                 output.writeByte((int) bits);
                 bits >>>= Byte.SIZE;

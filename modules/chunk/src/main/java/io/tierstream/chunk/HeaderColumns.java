@@ -14,7 +14,7 @@ import java.util.List;
 record HeaderColumns(BinaryColumn names, BinaryColumn values) {
     static HeaderColumns create(int rowCount) {
         return new HeaderColumns(
-                new BinaryColumn(Column.HEADER_NAME, rowCount), new BinaryColumn(Column.HEADER_VALUE, rowCount));
+                new BinaryColumn(BuiltInColumns.HEADER_NAME, rowCount), new BinaryColumn(BuiltInColumns.HEADER_VALUE, rowCount));
     }
 
     /** Adds a row from the {@code length} bytes of headers at {@code headersIndex}, encoded as in {@link EventRecord}. */
@@ -30,7 +30,7 @@ record HeaderColumns(BinaryColumn names, BinaryColumn values) {
             index += Short.BYTES + nameLength + Integer.BYTES;
             int valueLength = buffer.getInt(index - Integer.BYTES);
             if (valueLength < 0) {
-                values.addNull(repetitionLevel, Column.HEADER_VALUE.getMaxDefinitionLevel() - 1);
+                values.addNull(repetitionLevel, BuiltInColumns.HEADER_VALUE.maxDefinitionLevel() - 1);
             } else {
                 values.addValue(repetitionLevel, buffer, index, valueLength);
                 index += valueLength;

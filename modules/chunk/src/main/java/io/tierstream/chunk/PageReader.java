@@ -45,7 +45,7 @@ final class PageReader implements AutoCloseable {
 
     // What the rest of the slice may expand to.
     private int remainingBodyBytes = Limits.MAX_FRAME_BYTES;
-    private int remainingEntryCount = MAX_ENTRY_COUNT * Column.values().length;
+    private int remainingEntryCount = MAX_ENTRY_COUNT * ParquetSchema.BUILT_IN.columns().size();
 
     /** Advances the reader index of {@code input}. */
     PageReader(ByteBuf input) {
@@ -75,7 +75,7 @@ final class PageReader implements AutoCloseable {
 
     /** Reads the next page of {@code column}, which has {@code remainingRowCount} rows left. Its body is valid until the next call. */
     Page readDataPage(Column column, int remainingRowCount) throws IOException {
-        return readDataPage(column, column.getEncoding(), remainingRowCount);
+        return readDataPage(column, column.encoding(), remainingRowCount);
     }
 
     Page readDataPage(Column column, Encoding encoding, int remainingRowCount) throws IOException {
@@ -88,12 +88,12 @@ final class PageReader implements AutoCloseable {
         ByteBuf stored = input.readSlice(header.getCompressed_page_size());
         int entryCount = SliceChecks.checkRange("num_values", dataHeader.getNum_values(), 1, remainingEntryCount);
         remainingEntryCount -= entryCount;
-        byte[] repetitionLevels = LevelEncoding.readLevels(stored, entryCount, column.getMaxRepetitionLevel());
-        byte[] definitionLevels = LevelEncoding.readLevels(stored, entryCount, column.getMaxDefinitionLevel());
+        byte[] repetitionLevels = LevelEncoding.readLevels(stored, entryCount, column.maxRepetitionLevel());
+        byte[] definitionLevels = LevelEncoding.readLevels(stored, entryCount, column.maxDefinitionLevel());
         SliceChecks.checkEqual("first repetition level", repetitionLevels[0], 0);
         int rowCount = LevelEncoding.countLevel(repetitionLevels, 0, entryCount, 0);
         SliceChecks.checkRange("page row count", rowCount, 1, remainingRowCount);
-        int valueCount = LevelEncoding.countLevel(definitionLevels, 0, entryCount, column.getMaxDefinitionLevel());
+        int valueCount = LevelEncoding.countLevel(definitionLevels, 0, entryCount, column.maxDefinitionLevel());
         SliceChecks.checkEqual("num_nulls", dataHeader.getNum_nulls(), (long) entryCount - valueCount);
         Encoding expectedEncoding = valueCount == 0 ? Encoding.PLAIN : encoding;
         if (dataHeader.getEncoding() != expectedEncoding) {

@@ -91,8 +91,8 @@ final class PageWriter {
 
     /** Returns the metadata of the pages written since the previous call. */
     ColumnMetaData finishColumn(Column column) {
-        ColumnMetaData finished = metadata.setType(column.getType())
-                .setPath_in_schema(column.getPath())
+        ColumnMetaData finished = metadata.setType(column.type())
+                .setPath_in_schema(column.path())
                 .setEncodings(new ArrayList<>(encodings));
         if (!finished.isSetCodec()) {
             finished.setCodec(CompressionCodec.UNCOMPRESSED);

@@ -1,5 +1,6 @@
 package io.tierstream.chunk;
 
+import io.tierstream.chunk.ChunkSchema.FieldType;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -22,10 +23,9 @@ public final class PositionDeleteWriter implements AutoCloseable {
 
     private static final int POSITION_FIELD_ID = 2147483545;
 
-    private static final List<SchemaElement> SCHEMA = List.of(
-            new SchemaElement("table").setNum_children(2),
-            ChunkFooter.annotateString(createLeaf("file_path", Type.BYTE_ARRAY, FILE_PATH_FIELD_ID)),
-            createLeaf("pos", Type.INT64, POSITION_FIELD_ID));
+    private static final ParquetSchema SCHEMA = ParquetSchema.convertFields("table", List.of(
+            ChunkSchema.createLeaf(FILE_PATH_FIELD_ID, "file_path", FieldType.STRING, true),
+            ChunkSchema.createLeaf(POSITION_FIELD_ID, "pos", FieldType.LONG, true)));
 
     private static final int GROUP_ROW_COUNT = 1 << 18;
 
@@ -58,7 +58,7 @@ public final class PositionDeleteWriter implements AutoCloseable {
     /** Returns the file. Call it once, after at least one row. */
     public byte[] encodeDeletes() {
         writeRowGroup();
-        ByteBuf footer = ChunkFooter.encodeFooter(SCHEMA, groups);
+        ByteBuf footer = ChunkFooter.encodeFooter(SCHEMA.elements(), groups);
         output.reserveBytes(footer.readableBytes()).writeBytes(footer);
         ByteBuf content = output.detachContent();
         try {
@@ -78,17 +78,9 @@ public final class PositionDeleteWriter implements AutoCloseable {
         long fileOffset = output.getFileOffset();
         long[] rowIndexes = pendingIndexes.toLongArray();
         pendingIndexes.clear();
-        // The two columns have the types and encodings of the stream name and the event offset.
         List<ColumnMetaData> columns = List.of(
-                writer.writeStreamName(chunkUrl, rowIndexes.length).setPath_in_schema(List.of("file_path")),
-                writer.writeLongs(Column.EVENT_OFFSET, rowIndexes).setPath_in_schema(List.of("pos")));
+                writer.writeConstantText(SCHEMA.getColumn(FILE_PATH_FIELD_ID), chunkUrl, rowIndexes.length),
+                writer.writeLongs(SCHEMA.getColumn(POSITION_FIELD_ID), rowIndexes));
         groups.add(ChunkFooter.createRowGroup(fileOffset, rowIndexes.length, columns));
-    }
-
-    private static SchemaElement createLeaf(String name, Type type, int fieldId) {
-        return new SchemaElement(name)
-                .setType(type)
-                .setRepetition_type(FieldRepetitionType.REQUIRED)
-                .setField_id(fieldId);
     }
 }

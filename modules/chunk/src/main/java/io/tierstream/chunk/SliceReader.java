@@ -86,6 +86,9 @@ public final class SliceReader {
                     new ColumnReader(pages, slice.eventCount()),
                     new ColumnReader(valuePages, endRowIndex - startRowIndex),
                     startRowIndex);
+            while (valueInput.readableBytes() > trailerLength) {
+                valuePages.skipPage(); // Of a declared column.
+            }
             SliceChecks.checkEqual("unread slice bytes", valueInput.readableBytes(), trailerLength);
             return decoded;
         } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException | ZstdException exception) {
@@ -97,16 +100,16 @@ public final class SliceReader {
             Slice slice, ColumnReader columns, ColumnReader valueColumn, int startRowIndex) throws IOException {
         columns.skipConstant();
         columns.skipConstant();
-        long[] offsets = columns.readLongs(Column.EVENT_OFFSET);
+        long[] offsets = columns.readLongs(BuiltInColumns.EVENT_OFFSET);
         int[] rowIndexes = invertOffsets(offsets, slice.firstOffset());
         @Nullable Bytes[] keys = columns.readKeys();
-        long[] appendTimes = columns.readLongs(Column.APPEND_TIME);
+        long[] appendTimes = columns.readLongs(BuiltInColumns.APPEND_TIME);
         SliceChecks.checkEqual("first append time", appendTimes[rowIndexes[0]], slice.firstAppendTimeMicros());
         SliceChecks.checkEqual(
                 "last append time", appendTimes[rowIndexes[rowIndexes.length - 1]], slice.lastAppendTimeMicros());
-        long[] eventTimes = columns.readLongs(Column.EVENT_TIME);
+        long[] eventTimes = columns.readLongs(BuiltInColumns.EVENT_TIME);
         var headers =
-                new HeaderColumns(columns.readBinaries(Column.HEADER_NAME), columns.readBinaries(Column.HEADER_VALUE));
+                new HeaderColumns(columns.readBinaries(BuiltInColumns.HEADER_NAME), columns.readBinaries(BuiltInColumns.HEADER_VALUE));
         SliceChecks.checkEqual(
                 "header value count",
                 headers.values().getEntryCount(),

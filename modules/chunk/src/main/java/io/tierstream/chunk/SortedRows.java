@@ -17,9 +17,6 @@ final class SortedRows {
     /** Key order costs about 5 bytes an event in offsets and times, which is under 3% of larger values. */
     private static final int MAX_APPEND_ORDER_VALUE_BYTES = 192;
 
-    /** With fewer, a dictionary of the keys saves little. */
-    private static final int MIN_APPEND_ORDER_EVENTS_PER_KEY = 2;
-
     /** The prefix of a record that holds its header, a key of a usual length and its event time. */
     private static final int PREFETCHED_RECORD_BYTES = 48;
 
@@ -111,7 +108,7 @@ final class SortedRows {
     }
 
     BinaryColumn collectValues() {
-        var column = new BinaryColumn(Column.VALUE, eventIndexes.length);
+        var column = new BinaryColumn(BuiltInColumns.VALUE, eventIndexes.length);
         for (int eventIndex : eventIndexes) {
             if (valueLengths[eventIndex] == NULL_LENGTH) {
                 column.addNull(0, 0);
@@ -181,7 +178,7 @@ final class SortedRows {
             valueBytes += Math.max(0, valueLengths[eventIndex]);
         }
         return keys.getKeyCount() > 1
-                && eventCount / keys.getKeyCount() >= MIN_APPEND_ORDER_EVENTS_PER_KEY
+                && ColumnWriter.hasEnoughRepeats(keys.getKeyCount(), eventCount)
                 && valueBytes / eventCount <= MAX_APPEND_ORDER_VALUE_BYTES
                 && compressor.isIncompressible(new PagePayload(collectValues(), 0, eventCount, valueBytes));
     }

@@ -44,22 +44,18 @@ class DuckDbTest {
 
     private final Random random = new Random(1);
     private final List<Row> rows = new ArrayList<>();
-    private Connection connection;
+    private DuckDb duckDb;
     private Path file;
 
     @BeforeEach
     void openDatabase(@TempDir Path directory) throws SQLException {
-        var properties = new Properties();
-        properties.setProperty("autoinstall_known_extensions", "false");
-        properties.setProperty("autoload_known_extensions", "false");
-        properties.setProperty("threads", "2");
-        connection = DriverManager.getConnection("jdbc:duckdb:", properties);
+        duckDb = new DuckDb();
         file = directory.resolve("chunk.parquet");
     }
 
     @AfterEach
     void closeDatabase() throws SQLException {
-        connection.close();
+        duckDb.close();
     }
 
     @Test
@@ -131,7 +127,7 @@ class DuckDbTest {
     void readsSchemaStatisticsAndFormatVersion() throws Exception {
         storeChunk(List.of(SliceFixture.create(3, index -> Bytes.ofUtf8("key-" + index), index -> Bytes.EMPTY)));
 
-        assertThat(queryStrings("SELECT column_name || ' ' || column_type FROM (DESCRIBE events)"))
+        assertThat(duckDb.queryStrings("SELECT column_name || ' ' || column_type FROM (DESCRIBE events)"))
                 .containsExactly(
                         "stream VARCHAR",
                         "segment_id BIGINT",
@@ -141,11 +137,11 @@ class DuckDbTest {
                         "event_time TIMESTAMP WITH TIME ZONE",
                         "headers STRUCT(\"name\" VARCHAR, \"value\" BLOB)[]",
                         "value BLOB");
-        assertThat(queryStrings(
+        assertThat(duckDb.queryStrings(
                         "SELECT path_in_schema || ' ' || stats_min_value || ' ' || stats_max_value FROM parquet_metadata('%s')"
                                 .formatted(file)))
                 .contains("stream fleet fleet", "segment_id 7 7", "event_offset 5000000 5000002", "key key-0 key-2");
-        assertThat(queryStrings(
+        assertThat(duckDb.queryStrings(
                         "SELECT decode(key) || '=' || decode(value) FROM parquet_kv_metadata('%s')".formatted(file)))
                 .containsExactly("tierstream.format.version=1");
     }
@@ -154,7 +150,7 @@ class DuckDbTest {
     void selectsKeyPrefixAndDecodesText() throws Exception {
         storeChunk(List.of(SliceFixture.create(30, TelemetryGenerator::createKey, index -> Bytes.ofUtf8("v" + index))));
 
-        assertThat(queryStrings("""
+        assertThat(duckDb.queryStrings("""
                         SELECT decode(value) FROM events
                         WHERE key >= 'region-3/'::BLOB AND key < 'region-30'::BLOB
                         ORDER BY key, segment_id, event_offset""")).containsExactly("v3", "v13", "v23");
@@ -178,20 +174,20 @@ class DuckDbTest {
                                     : ROW_ORDER)
                     .forEach(event -> rows.add(new Row(fixture.streamName(), fixture.segmentId(), event)));
         }
-        try (Statement statement = connection.createStatement()) {
+        try (Statement statement = duckDb.createStatement()) {
             statement.execute("CREATE VIEW events AS SELECT * FROM read_parquet('%s')".formatted(file));
         }
     }
 
     private List<String> queryKeyEncodings() throws SQLException {
-        return queryStrings(
+        return duckDb.queryStrings(
                 "SELECT encodings FROM parquet_metadata('%s') WHERE path_in_schema = 'key' ORDER BY row_group_id"
                         .formatted(file));
     }
 
     private void assertRowsMatch(String condition, Predicate<Row> predicate) throws SQLException {
         List<Row> actual = new ArrayList<>();
-        try (Statement statement = connection.createStatement();
+        try (Statement statement = duckDb.createStatement();
                 ResultSet result = statement.executeQuery(SELECT_ROWS + condition)) {
             while (result.next()) {
                 var event = new StoredEvent(
@@ -209,17 +205,6 @@ class DuckDbTest {
         for (int index = 0; index < expected.size(); index++) {
             assertThat(actual.get(index)).as(condition).isEqualTo(expected.get(index));
         }
-    }
-
-    private List<String> queryStrings(String query) throws SQLException {
-        List<String> strings = new ArrayList<>();
-        try (Statement statement = connection.createStatement();
-                ResultSet result = statement.executeQuery(query)) {
-            while (result.next()) {
-                strings.add(result.getString(1));
-            }
-        }
-        return strings;
     }
 
     private static List<StoredHeader> parseHeaders(String text) {

@@ -1,5 +1,6 @@
 package io.tierstream.chunk;
 
+import io.tierstream.protocol.model.StreamConfig;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -81,9 +82,13 @@ record SliceFixture(String streamName, long segmentId, List<StoredEvent> events)
 
     /** Writes a chunk and moves it to a heap buffer that needs no release. */
     static EncodedChunk writeChunk(List<SliceFixture> fixtures) {
+        return writeChunk(StreamConfig.DEFAULT, fixtures);
+    }
+
+    static EncodedChunk writeChunk(StreamConfig config, List<SliceFixture> fixtures) {
         EncodedChunk chunk = ChunkWriter.writeChunk(
                 UnpooledByteBufAllocator.DEFAULT,
-                OBJECT_KEY,
+                OBJECT_KEY, config,
                 fixtures.stream().map(SliceFixture::createInput).toList());
         byte[] content = ByteBufUtil.getBytes(chunk.content());
         chunk.content().release();

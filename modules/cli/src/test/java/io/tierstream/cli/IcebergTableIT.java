@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tierstream.client.StreamUpdate;
+import io.tierstream.protocol.model.DeclaredColumn;
+import io.tierstream.protocol.model.Storage;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.cli.cluster.LocalCluster;
 import io.tierstream.cli.cluster.TemporaryCluster;
 import io.tierstream.client.Admin;
@@ -45,6 +49,8 @@ class IcebergTableIT {
             List.of("small0", "small1", "small2", "small3", "small4", "small5");
     private static final List<Bytes> BOUNDARIES = List.of(Bytes.ofUtf8("k3"), Bytes.ofUtf8("k6"));
 
+    private static final StreamConfig CONFIG = StreamConfig.DEFAULT.withColumns(List.of(DeclaredColumn.parseDeclaration("number:long=/n")), Storage.ROWS);
+
     @TempDir
     Path directory;
 
@@ -76,8 +82,8 @@ class IcebergTableIT {
                     var client = TierstreamClient.connect(temporary.getCluster().getEndpoints())) {
                 var fixture = new HistoryFixture(client, temporary.getCluster());
                 clusterId = client.getAdmin().getClusterStatus().view().clusterId();
-                client.getAdmin().createStream(STREAM_NAME);
-                SMALL_STREAM_NAMES.forEach(client.getAdmin()::createStream);
+                client.getAdmin().createStream(STREAM_NAME, CONFIG, List.of());
+                SMALL_STREAM_NAMES.forEach(name -> client.getAdmin().createStream(name, CONFIG, List.of()));
                 mergeLargeChunks(fixture);
                 checkSnapshotsUnderFaults(fixture, reader);
                 metadataUrl = checkFlushedTables(fixture, reader);
@@ -131,6 +137,9 @@ class IcebergTableIT {
                         history.stream().map(Event::getAppendTime).sorted().toList();
                 admin.truncateStream(STREAM_NAME, times.get(round == 1 ? 75 : times.size() * round / 20));
             }
+            if (round == 3) {
+                admin.updateStream(STREAM_NAME, new StreamUpdate(null, null, null, null, null, List.of(DeclaredColumn.parseDeclaration("later:double=/n")), null));
+            }
             int publisherId =
                     admin.getClusterStatus().view().containers().getFirst().nodeId();
             if (round == 5) {
@@ -152,6 +161,7 @@ class IcebergTableIT {
 
         snapshots.forEach(snapshot -> checkSnapshot(snapshot, false));
         assertThat(snapshots).anyMatch(snapshot -> snapshot.deletedRowCount() > 0);
+        assertThat(snapshots).anyMatch(snapshot -> snapshot.laterColumnRowCount() > 0 && snapshot.laterColumnRowCount() < snapshot.rows().size());
         assertThat(snapshots.getLast().endOffsets().lastKey())
                 .isGreaterThan(snapshots.getFirst().endOffsets().lastKey());
     }
@@ -216,7 +226,7 @@ class IcebergTableIT {
         try (EventWriter writer = client.createWriter(STREAM_NAME)) {
             for (int index = 0; !stopped.get(); index++) {
                 byte[] key = ("k" + index * 7 % 10).getBytes(UTF_8);
-                byte[] value = index % 11 == 0 ? new byte[] {-1, (byte) index} : ("value-" + index).getBytes(UTF_8);
+                byte[] value = index % 11 == 0 ? new byte[] {-1, (byte) index} : ("{\"n\":" + index + "}").getBytes(UTF_8);
                 var _ = writer.append(
                         key,
                         index % 13 == 0 ? null : value,

@@ -72,6 +72,24 @@ class SqlViewIT {
     }
 
     @Test
+    void exposesDeclaredColumnsAndMarksRowsFromBeforeEach() throws IOException, SQLException {
+        var history = new HistoryFixture(client, cluster);
+        String expression = "concat_ws(' ', event_offset, speed, decode_status.speed, \"order\", decode_status.\"order\")";
+        client.getAdmin().createStream("typed");
+        List<String> updates = List.of("--column speed:double=/speed", "--column order:string=/id", "--storage rows");
+        for (String update : updates) {
+            try (EventWriter writer = client.createWriter("typed")) {
+                var _ = writer.append("k", "{\"speed\":1.5,\"id\":7}".getBytes(UTF_8));
+            }
+            client.getAdmin().flushStream("typed");
+            commands.runCommand("stream update typed " + update);
+            assertThat(history.queryView(commands, "typed", "", "speed::VARCHAR").getFirst()).isNull();
+        }
+
+        assertThat(history.queryView(commands, "typed", "", expression)).containsExactly("0", "1 1.5 ok", "2 1.5 ok wrong_type");
+    }
+
+    @Test
     void decodesExactlyTheValuesThatAreUtf8() throws IOException, SQLException {
         List<byte[]> values = new ArrayList<>(List.of(new byte[0]));
         for (int firstByte = 0; firstByte <= 0xFF; firstByte++) {

@@ -3,6 +3,8 @@ package io.tierstream.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierstream.client.Event;
 import io.tierstream.testkit.MinioServer;
@@ -21,6 +23,8 @@ import java.util.zip.CRC32;
 
 /** A Python process that reads Iceberg tables from MinIO with one query engine. */
 final class TableReader implements AutoCloseable {
+    private static final Pattern JSON_VALUE = Pattern.compile("\\{\"n\":(\\d+)}");
+
     private final Engine engine;
     private final Process process;
     private final Path errorFile;
@@ -43,7 +47,7 @@ final class TableReader implements AutoCloseable {
     }
 
     /** The rows of a snapshot, each as {@link #formatEvent} gives it, and the selection that its summary records. */
-    record Snapshot(List<String> rows, Instant startTime, NavigableMap<Long, Long> endOffsets, long deletedRowCount) {
+    record Snapshot(List<String> rows, Instant startTime, NavigableMap<Long, Long> endOffsets, long deletedRowCount, long laterColumnRowCount) {
         boolean selectsEvent(Event event) {
             long endOffset = endOffsets.getOrDefault(
                     event.segmentId(), event.segmentId() < endOffsets.lastKey() ? Long.MAX_VALUE : 0);
@@ -89,7 +93,7 @@ final class TableReader implements AutoCloseable {
     }
 
     static String formatEvent(Event event) {
-        return "%d %d %d %s %d %d%s"
+        return "%d %d %d %s %d %d %s%s"
                 .formatted(
                         event.segmentId(),
                         event.offset(),
@@ -97,6 +101,7 @@ final class TableReader implements AutoCloseable {
                         event.getEventTime() == null ? "None" : event.eventTimeMicros(),
                         computeChecksum(event.key()),
                         computeChecksum(event.value()),
+ formatNumber(event.value()),
                         event.headers().stream()
                                 .map(header -> " " + header.name() + "=" + computeChecksum(header.value()))
                                 .collect(Collectors.joining()));
@@ -124,13 +129,22 @@ final class TableReader implements AutoCloseable {
                 result.get("rows").valueStream().map(JsonNode::asText).toList(),
                 Instant.parse(summary.path("tierstream.start-time").asText(Instant.EPOCH.toString())),
                 endOffsets,
-                summary.get("total-position-deletes").asLong());
+                summary.get("total-position-deletes").asLong(), result.get("later_count").asLong());
     }
 
     @Override
     public void close() {
         process.descendants().forEach(ProcessHandle::destroyForcibly);
         process.destroyForcibly();
+    }
+
+    /** Returns the expected status and value of the declared column {@code number}. */
+    private static String formatNumber(byte[] value) {
+        if (value == null) {
+            return "absent:None";
+        }
+        Matcher matcher = JSON_VALUE.matcher(new String(value, UTF_8));
+        return matcher.matches() ? "ok:" + matcher.group(1) : "invalid_json:None";
     }
 
     private static long computeChecksum(byte[] content) {

@@ -76,8 +76,8 @@ def create_spark_reader() -> Callable[..., Snapshot]:
         if not stream_name:
             spark.sql(f"CALL {catalog}.system.register_table('streams.registered', '{url}')")
         rows = spark.sql(
-            "SELECT key, value, headers, unix_micros(append_time) AS append_time, unix_micros(event_time) AS event_time,"
-            f" segment_id, event_offset FROM {table}"
+            "SELECT * EXCEPT (append_time, event_time), unix_micros(append_time) AS append_time,"
+            f" unix_micros(event_time) AS event_time FROM {table}"
         ).collect()
         summary = spark.sql(f"SELECT summary FROM {table}.snapshots WHERE parent_id IS NOT NULL").collect()[0].summary
         return {**summary, "streaming-error": find_streaming_error(table)}, [row.asDict(recursive=True) for row in rows]
@@ -92,15 +92,29 @@ def compute_checksum(content: bytes | None) -> int:
 def format_row(row: dict[str, Any]) -> str:
     fields = [row["segment_id"], row["event_offset"], row["append_time"], row["event_time"]]
     fields += [compute_checksum(row["key"]), compute_checksum(row["value"])]
+    fields += [f"{row['decode_status']['number']}:{row['number']}"]
     fields += [f"{header['name']}={compute_checksum(header['value'])}" for header in row["headers"] or []]
     return " ".join(map(str, fields))
+
+
+def count_later_rows(rows: list[dict[str, Any]]) -> int:
+    """Counts the rows with the column `later`, which repeats `number`, and checks that it is null in the others."""
+    count = 0
+    for row in rows:
+        status = row["decode_status"].get("later")
+        expected = (None, None) if status is None else (row["decode_status"]["number"], row["number"])
+        if (status, row.get("later")) != expected:
+            raise ValueError(f"row={row} has a wrong column 'later'")
+        count += status is not None
+    return count
 
 
 def main() -> None:
     read_snapshot = create_spark_reader() if ENGINE == "spark" else read_with_pyiceberg
     for line in sys.stdin:
         summary, rows = read_snapshot(*line.split())
-        print(json.dumps({"summary": summary, "rows": [format_row(row) for row in rows]}), flush=True)
+        result = {"summary": summary, "rows": [format_row(row) for row in rows], "later_count": count_later_rows(rows)}
+        print(json.dumps(result), flush=True)
 
 
 if __name__ == "__main__":

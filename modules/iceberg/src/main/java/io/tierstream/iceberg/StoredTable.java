@@ -2,6 +2,8 @@ package io.tierstream.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.apache.iceberg.Schema;
+import io.tierstream.protocol.model.DeclaredColumn;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierstream.chunk.PositionDeleteWriter;
 import io.tierstream.protocol.message.IcebergMessage.TableVersion;
@@ -85,7 +87,14 @@ final class StoredTable implements TableOperations {
                 bucket,
                 keys,
                 version,
-                startMetadata(bucket, keys, metadata.uuid()).build());
+                copyDefinition().build());
+    }
+
+    /** Returns this version with a current schema that has {@code columns}, in memory only. */
+    StoredTable withColumns(List<DeclaredColumn> columns) {
+        Schema schema = TableSchema.createSchema(columns);
+        int lastColumnId = Math.max(metadata.lastColumnId(), schema.highestFieldId());
+        return new StoredTable(bucket, keys, version, TableMetadata.buildFrom(metadata).setCurrentSchema(schema, lastColumnId).build());
     }
 
     boolean hasSnapshot() {
@@ -230,7 +239,7 @@ final class StoredTable implements TableOperations {
             json.put("parent-snapshot-id", parentId);
             json.withObjectProperty("summary").put("operation", DataOperations.OVERWRITE);
         });
-        return startMetadata(bucket, keys, metadata.uuid())
+        return copyDefinition()
                 .setProperties(progress.formatProperties())
                 .addSnapshot(parent)
                 .setBranchSnapshot(overwrite, SnapshotRef.MAIN_BRANCH)
@@ -245,7 +254,7 @@ final class StoredTable implements TableOperations {
     }
 
     private TableMetadata createStagedMetadata(Snapshot snapshot) {
-        return startMetadata(bucket, keys, metadata.uuid())
+        return copyDefinition()
                 .setProperties(TableProgress.NONE.formatProperties())
                 .setBranchSnapshot(snapshot, SnapshotRef.MAIN_BRANCH)
                 .build();
@@ -260,14 +269,22 @@ final class StoredTable implements TableOperations {
                 bucket,
                 keys,
                 version,
-                startMetadata(bucket, keys, UUID.randomUUID().toString()).build());
+                startMetadata(bucket, keys, UUID.randomUUID().toString(), List.of(), TableSchema.createSchema(List.of())).build());
     }
 
-    private static TableMetadata.Builder startMetadata(BlockingBucket bucket, TableKeys keys, String tableUuid) {
-        TableMetadata.Builder builder = TableMetadata.buildFromEmpty(2)
-                .assignUUID(tableUuid)
+    /** Returns a builder with this version's id and schemas. */
+    private TableMetadata.Builder copyDefinition() {
+        return startMetadata(bucket, keys, metadata.uuid(), metadata.schemas(), metadata.schema());
+    }
+
+    /** Adding {@code allSchemas} in their order keeps their ids. */
+    private static TableMetadata.Builder startMetadata(BlockingBucket bucket, TableKeys keys, String tableUuid, List<Schema> allSchemas, Schema schema) {
+        TableMetadata.Builder builder = TableMetadata.buildFromEmpty(2);
+        allSchemas.forEach(builder::addSchema);
+        int lastColumnId = Stream.concat(allSchemas.stream(), Stream.of(schema, TableSchema.CHUNK_SCHEMA)).mapToInt(Schema::highestFieldId).max().orElseThrow();
+        builder.assignUUID(tableUuid)
                 .setLocation(bucket.getUrl(keys.getLocationKey()))
-                .setCurrentSchema(TableSchema.SCHEMA, TableSchema.CHUNK_SCHEMA.highestFieldId())
+                .setCurrentSchema(schema, lastColumnId)
                 .setDefaultSortOrder(SortOrder.unsorted())
                 .setProperties(TableSchema.PROPERTIES);
         TableSchema.SPECS.forEach(builder::addPartitionSpec);

@@ -3,6 +3,14 @@ package io.tierstream.iceberg;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.types.Type;
+import java.util.Comparator;
+import io.tierstream.chunk.ColumnStatistics;
+import io.tierstream.chunk.ChunkSchema.Field;
+import io.tierstream.chunk.ChunkSchema;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.chunk.ChunkMetadata.Bounds;
 import io.tierstream.chunk.ChunkMetadata.SliceStatistics;
 import java.nio.ByteBuffer;
@@ -42,33 +50,20 @@ import org.jspecify.annotations.Nullable;
  * each of hours, days, months and years, and one without partitions. A chunk uses the finest in which it has one partition.
  */
 final class TableSchema {
-    static final String APPEND_TIME = "append_time";
+    static final String APPEND_TIME = ChunkSchema.APPEND_TIME.name();
 
-    private static final int KEY_ID = 1;
-    private static final int APPEND_TIME_ID = 4;
-    private static final int EVENT_TIME_ID = 5;
-    private static final int SEGMENT_ID = 6;
-    private static final int OFFSET_ID = 7;
+    private static final int KEY_ID = ChunkSchema.KEY.id();
+    private static final int APPEND_TIME_ID = ChunkSchema.APPEND_TIME.id();
+    private static final int EVENT_TIME_ID = ChunkSchema.EVENT_TIME.id();
+    private static final int SEGMENT_ID = ChunkSchema.SEGMENT_ID.id();
 
-    static final Schema SCHEMA = new Schema(
-            optional(KEY_ID, "key", Types.BinaryType.get()),
-            optional(2, "value", Types.BinaryType.get()),
-            optional(
-                    3,
-                    "headers",
-                    Types.ListType.ofRequired(
-                            8,
-                            Types.StructType.of(
-                                    required(9, "name", Types.StringType.get()),
-                                    optional(10, "value", Types.BinaryType.get())))),
-            required(APPEND_TIME_ID, APPEND_TIME, Types.TimestampType.withZone()),
-            optional(EVENT_TIME_ID, "event_time", Types.TimestampType.withZone()),
-            required(SEGMENT_ID, "segment_id", Types.LongType.get()),
-            required(OFFSET_ID, "event_offset", Types.LongType.get()));
+    /** Manifests have the statistics of this many declared columns, which bounds the size of an entry. Footers have all. */
+    private static final int MAX_STATISTICS_COLUMN_COUNT = 16;
+
+    private static final Schema BUILT_IN_SCHEMA = createSchema(List.of());
 
     /** A name mapping must cover every column of a file, so the stream's name is like a column that was dropped. */
-    static final Schema CHUNK_SCHEMA =
-            TypeUtil.join(SCHEMA, new Schema(required(11, "stream", Types.StringType.get())));
+    static final Schema CHUNK_SCHEMA = TypeUtil.join(BUILT_IN_SCHEMA, new Schema(convertField(ChunkSchema.STREAM)));
 
     /** Finest first. The index is the spec id. */
     static final List<PartitionSpec> SPECS = List.of(
@@ -76,10 +71,10 @@ final class TableSchema {
             createSpec(1, "day"),
             createSpec(2, "month"),
             createSpec(3, "year"),
-            PartitionSpec.builderFor(SCHEMA).withSpecId(4).build());
+            PartitionSpec.builderFor(BUILT_IN_SCHEMA).withSpecId(4).build());
 
     static final Map<String, String> PROPERTIES = Map.of(
-            // Chunks have no field ids.
+            // Chunks before format version 4 have no field ids.
             TableProperties.DEFAULT_NAME_MAPPING,
             NameMappingParser.toJson(MappingUtil.create(CHUNK_SCHEMA)),
             // A query for one hour reads a few whole manifests, and a commit rewrites the newest.
@@ -89,11 +84,27 @@ final class TableSchema {
             "8",
             // Forbids the procedures of query engines that delete files.
             TableProperties.GC_ENABLED,
+            "false",
+            // Before Iceberg 1.11, Spark's vectorized reader fails on Parquet's delta encodings.
+            TableProperties.PARQUET_VECTORIZATION_ENABLED,
             "false");
 
     private TableSchema() {}
 
-    static DataFile describeChunk(String url, long sizeBytes, List<SliceStatistics> slices) {
+    /** Returns the built-in columns in the order of their ids, the declared ones, and their statuses. */
+    static Schema createSchema(List<DeclaredColumn> columns) {
+        Map<String, String> docs = new HashMap<>();
+        columns.forEach(column -> docs.put(column.name(),
+                "The field %s of the value. %s.%s says why it is null, and is itself null in rows from before the column."
+                        .formatted(column.formatPointer(), ChunkSchema.DECODE_STATUS, column.name())));
+        return new Schema(ChunkSchema.listFields(columns).stream()
+                .filter(field -> !field.equals(ChunkSchema.STREAM))
+                .sorted(Comparator.comparing((Field field) -> field.name().equals(ChunkSchema.DECODE_STATUS)).thenComparingInt(Field::id))
+                .map(field -> NestedField.from(convertField(field)).withDoc(docs.get(field.name())).build())
+                .toList());
+    }
+
+    static DataFile describeChunk(String url, long sizeBytes, List<SliceStatistics> slices, List<ColumnStatistics> declaredColumns) {
         long rowCount = slices.stream().mapToLong(SliceStatistics::rowCount).sum();
         Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
         Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
@@ -109,20 +120,23 @@ final class TableSchema {
             lowerBounds.put(KEY_ID, ByteBuffer.wrap(keys.min().getArray()));
             upperBounds.put(KEY_ID, ByteBuffer.wrap(keys.max().getArray()));
         });
-        Map<Integer, Long> nullCounts = Map.of(
+        Map<Integer, Long> nullCounts = new HashMap<>(Map.of(
                 KEY_ID, slices.stream().mapToLong(SliceStatistics::nullKeyCount).sum(),
                 EVENT_TIME_ID,
                         slices.stream()
                                 .mapToLong(SliceStatistics::nullEventTimeCount)
-                                .sum());
-        var metrics = new Metrics(
-                rowCount,
-                null,
-                Map.of(KEY_ID, rowCount, EVENT_TIME_ID, rowCount),
-                nullCounts,
-                null,
-                lowerBounds,
-                upperBounds);
+                                .sum()));
+        for (ColumnStatistics column : declaredColumns.stream().limit(MAX_STATISTICS_COLUMN_COUNT).toList()) {
+            nullCounts.put(column.fieldId(), column.nullCount());
+            Bounds<Bytes> bounds = column.bounds();
+            if (bounds != null) {
+                lowerBounds.put(column.fieldId(), ByteBuffer.wrap(bounds.min().getArray()));
+                upperBounds.put(column.fieldId(), ByteBuffer.wrap(bounds.max().getArray()));
+            }
+        }
+        Map<Integer, Long> valueCounts = new HashMap<>();
+        nullCounts.keySet().forEach(fieldId -> valueCounts.put(fieldId, rowCount));
+        var metrics = new Metrics(rowCount, null, valueCounts, nullCounts, null, lowerBounds, upperBounds);
         Bounds<Long> times = combineBounds(slices, SliceStatistics::appendTimes).orElseThrow();
         PartitionSpec spec = SPECS.stream()
                 .filter(candidate -> getPartition(candidate, times.min()).equals(getPartition(candidate, times.max())))
@@ -161,6 +175,21 @@ final class TableSchema {
         return getBounds(chunk, SEGMENT_ID);
     }
 
+    private static NestedField convertField(Field field) {
+        List<NestedField> children = field.children().stream().map(TableSchema::convertField).toList();
+        Type type = switch (field.type()) {
+            case BOOLEAN -> Types.BooleanType.get();
+            case LONG -> Types.LongType.get();
+            case DOUBLE -> Types.DoubleType.get();
+            case STRING -> Types.StringType.get();
+            case TIMESTAMP -> Types.TimestampType.withZone();
+            case BINARY -> Types.BinaryType.get();
+            case LIST -> Types.ListType.ofRequired(children.getFirst().fieldId(), children.getFirst().type());
+            case STRUCT -> Types.StructType.of(children);
+        };
+        return field.required() ? required(field.id(), field.name(), type) : optional(field.id(), field.name(), type);
+    }
+
     private static Bounds<Long> getBounds(DataFile chunk, int fieldId) {
         return new Bounds<>(
                 Conversions.fromByteBuffer(
@@ -190,7 +219,7 @@ final class TableSchema {
 
     /** The builder would give every spec's field the same id. */
     private static PartitionSpec createSpec(int specId, String unit) {
-        return PartitionSpecParser.fromJson(SCHEMA, """
+        return PartitionSpecParser.fromJson(BUILT_IN_SCHEMA, """
                 {"spec-id": %d, "fields": [{"source-id": %d, "field-id": %d, "name": "append_%s", "transform": "%s"}]}
                 """.formatted(specId, APPEND_TIME_ID, 1000 + specId, unit, unit));
     }

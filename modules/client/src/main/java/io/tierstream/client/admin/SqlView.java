@@ -1,5 +1,6 @@
 package io.tierstream.client.admin;
 
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.client.cluster.TimeBounds;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.Bytes;
@@ -57,17 +58,48 @@ record SqlView(
     private static final String EMPTY_SELECT = """
             SELECT NULL::BLOB AS key, NULL::VARCHAR AS value, NULL::STRUCT(name VARCHAR, value BLOB)[] AS headers,
               NULL::TIMESTAMPTZ AS append_time, NULL::TIMESTAMPTZ AS event_time,
-              NULL::BIGINT AS segment_id, NULL::BIGINT AS event_offset, NULL::BLOB AS value_bytes
-            WHERE false""";
+              NULL::BIGINT AS segment_id, NULL::BIGINT AS event_offset, NULL::BLOB AS value_bytes""";
+
+    private static final String NULL_COLUMN = "NULL::%2$s AS \"%1$s\"";
+    private static final String NULL_STATUS = "NULL::%s AS decode_status";
 
     /** Returns a script. A stream name contains no quote. */
     String formatStatement() {
         String select = files.isEmpty()
-                ? EMPTY_SELECT
-                : "SELECT " + COLUMNS + "\nFROM read_parquet([\n  "
-                        + files.stream().map(SqlView::quoteText).collect(Collectors.joining(",\n  "))
-                        + "\n], hive_partitioning = false)\nWHERE " + String.join("\n  AND ", getConditions());
+                ? EMPTY_SELECT + formatDeclaredColumns(NULL_COLUMN, NULL_STATUS) + "\nWHERE false"
+                : "SELECT " + COLUMNS + formatDeclaredColumns("\"%s\"", "decode_status") + "\nFROM " + formatSource() + "\nWHERE " + String.join("\n  AND ", getConditions());
         return DECODE_MACRO + "CREATE OR REPLACE VIEW \"" + start.stream().name() + "\" AS\n" + select + ";";
+    }
+
+    /** A declared column is missing from earlier chunks, and may be missing from all. An empty relation then supplies it. */
+    private String formatSource() {
+        String chunks = "read_parquet([\n  " + files.stream().map(SqlView::quoteText).collect(Collectors.joining(",\n  ")) + "\n], hive_partitioning = false";
+        return start.stream().config().columns().isEmpty()
+                ? chunks + ")"
+                : "(SELECT NULL::VARCHAR AS stream" + formatDeclaredColumns(NULL_COLUMN, NULL_STATUS)
+                        + " WHERE false\nUNION ALL BY NAME FROM " + chunks + ", union_by_name = true))";
+    }
+
+    /** {@code columnFormat} takes a name and a type, and {@code statusFormat} the type of {@code decode_status}. */
+    private String formatDeclaredColumns(String columnFormat, String statusFormat) {
+        List<DeclaredColumn> columns = start.stream().config().columns();
+        if (columns.isEmpty()) {
+            return "";
+        }
+        String statusType = columns.stream().map(column -> "\"" + column.name() + "\" VARCHAR").collect(Collectors.joining(", ", "STRUCT(", ")"));
+        return columns.stream()
+                .map(column -> columnFormat.formatted(column.name(), getSqlType(column.type())))
+                .collect(Collectors.joining(", ", ",\n  ", ", " + statusFormat.formatted(statusType)));
+    }
+
+    private static String getSqlType(DeclaredColumn.Type type) {
+        return switch (type) {
+            case BOOLEAN -> "BOOLEAN";
+            case LONG -> "BIGINT";
+            case DOUBLE -> "DOUBLE";
+            case STRING -> "VARCHAR";
+            case TIMESTAMP -> "TIMESTAMPTZ";
+        };
     }
 
     private List<String> getConditions() {

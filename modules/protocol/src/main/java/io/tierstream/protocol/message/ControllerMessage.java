@@ -190,7 +190,7 @@ public sealed interface ControllerMessage extends Message {
     record UpdatePrepared(long requestToken, long streamId, long configVersion) implements ControllerMessage {}
 
     /**
-     * Changes the settings that are not null. The result is {@link Layout}; for a retention, once the containers have it.
+     * Changes the settings that are not null. The result is {@link Layout}; for a retention, columns or a storage, once the containers have it.
      *
      * @param configVersion the result is {@code FENCED} unless the stream still has it, or only updates that were prepared
      *     together with this one have replaced it, so that a delayed first attempt cannot undo a later update

@@ -1,5 +1,6 @@
 package io.tierstream.store.catalog;
 
+import io.tierstream.protocol.model.StreamInfo;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -340,7 +341,7 @@ final class Compactor {
     private CompletableFuture<Void> rewriteSlices(
             StoredStream stream, List<SliceEntry> sources, List<ByteBuf> contents) {
         String objectKey = context.keys().createChunkKey(stream.getInfo().streamId());
-        String streamName = stream.getInfo().name();
+        StreamInfo info = stream.getInfo();
         int sliceBytes = context.container().config().sliceBytes();
         ByteBufAllocator allocator = context.getLoop().getAllocator();
         List<String> writtenKeys = new ArrayList<>();
@@ -348,8 +349,8 @@ final class Compactor {
                 .runOnWorker(() -> encodeChunk(
                         allocator,
                         objectKey,
-                        sources.getFirst().streamId(),
-                        mergeSlices(streamName, sliceBytes, sources, contents)))
+                        info,
+                        mergeSlices(info.name(), sliceBytes, sources, contents)))
                 .thenCompose(chunk -> context.bucket()
                         .writeChunk(
                                 objectKey,
@@ -438,14 +439,14 @@ final class Compactor {
     }
 
     private static CompactedChunk encodeChunk(
-            ByteBufAllocator allocator, String objectKey, long streamId, List<SliceInput> inputs) {
-        EncodedChunk chunk = ChunkWriter.writeChunk(allocator, objectKey, inputs);
+            ByteBufAllocator allocator, String objectKey, StreamInfo stream, List<SliceInput> inputs) {
+        EncodedChunk chunk = ChunkWriter.writeChunk(allocator, objectKey, stream.config(), inputs);
         byte[] content = ByteBufUtil.getBytes(chunk.content());
         chunk.content().release();
         List<SliceEntry> slices = new ArrayList<>();
         for (int index = 0; index < inputs.size(); index++) {
             slices.add(new SliceEntry(
-                    streamId, inputs.get(index).getSegmentId(), chunk.slices().get(index), SliceEntry.FINAL));
+                    stream.streamId(), inputs.get(index).getSegmentId(), chunk.slices().get(index), SliceEntry.FINAL));
         }
         return new CompactedChunk(content, slices);
     }

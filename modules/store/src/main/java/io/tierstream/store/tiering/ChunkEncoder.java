@@ -1,5 +1,7 @@
 package io.tierstream.store.tiering;
 
+import io.tierstream.chunk.ChunkMetadata;
+import io.tierstream.protocol.model.StreamConfig;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -44,7 +46,7 @@ final class ChunkEncoder {
     /** An encoded chunk, whose content the receiver owns. */
     record Chunk(String objectKey, ByteBuf content, List<SegmentSlice> slices) {}
 
-    private record SegmentSlices(String objectKey, String streamName, List<SliceInput> inputs) {}
+    private record SegmentSlices(String objectKey, StreamInfo stream, List<SliceInput> inputs) {}
 
     ChunkEncoder(Window window, ObjectKeys keys, int sliceBytes) {
         this.sliceBytes = sliceBytes;
@@ -63,7 +65,7 @@ final class ChunkEncoder {
             String objectKey = shared && bytesByStream.getOrDefault(stream.streamId(), 0L) < smallBytes
                     ? keys.getSharedChunkKey(window.getFirstIndex())
                     : keys.getWindowChunkKey(stream.streamId(), window.getFirstIndex());
-            segments.put(run.getSegment().getId(), new SegmentSlices(objectKey, stream.name(), new ArrayList<>()));
+            segments.put(run.getSegment().getId(), new SegmentSlices(objectKey, stream, new ArrayList<>()));
         }
     }
 
@@ -87,7 +89,7 @@ final class ChunkEncoder {
     private SliceInput selectInput(long segmentId) {
         SegmentSlices slices = segments.get(segmentId);
         if (slices.inputs.isEmpty() || slices.inputs.getLast().isFull(sliceBytes)) {
-            slices.inputs.add(new SliceInput(slices.streamName, segmentId));
+            slices.inputs.add(new SliceInput(slices.stream.name(), segmentId));
         }
         return slices.inputs.getLast();
     }
@@ -98,12 +100,14 @@ final class ChunkEncoder {
         segmentIds.sort(null); // The commit then inserts index entries in key order, with fewer cache misses.
         List<SliceInput> inputs = new ArrayList<>();
         segmentIds.forEach((long segmentId) -> inputs.addAll(segments.get(segmentId).inputs));
+        // Compaction applies a stream's settings to its slices of a shared chunk.
+        StreamConfig config = ChunkMetadata.isShared(objectKey) ? StreamConfig.DEFAULT : segments.get(segmentIds.getLong(0)).stream.config();
         long maxChunkBytes = FULL_SLICES_PER_CHUNK * sliceBytes;
         for (int startIndex = 0, endIndex = 0; startIndex < inputs.size(); startIndex = endIndex) {
             for (long byteCount = 0; endIndex < inputs.size() && byteCount < maxChunkBytes; endIndex++) {
                 byteCount += inputs.get(endIndex).getRecordBytes();
             }
-            chunks.add(encodeChunk(allocator, getPartKey(objectKey, startIndex), inputs.subList(startIndex, endIndex)));
+            chunks.add(encodeChunk(allocator, getPartKey(objectKey, startIndex), config, inputs.subList(startIndex, endIndex)));
         }
     }
 
@@ -114,8 +118,8 @@ final class ChunkEncoder {
                 : objectKey.substring(0, nameIndex) + "part" + firstSliceIndex + "-" + objectKey.substring(nameIndex);
     }
 
-    private static Chunk encodeChunk(ByteBufAllocator allocator, String objectKey, List<SliceInput> inputs) {
-        EncodedChunk encoded = ChunkWriter.writeChunk(allocator, objectKey, inputs);
+    private static Chunk encodeChunk(ByteBufAllocator allocator, String objectKey, StreamConfig config, List<SliceInput> inputs) {
+        EncodedChunk encoded = ChunkWriter.writeChunk(allocator, objectKey, config, inputs);
         Iterator<Slice> encodedSlices = encoded.slices().iterator();
         List<SegmentSlice> slices = new ArrayList<>();
         inputs.forEach(input -> slices.add(new SegmentSlice(input.getSegmentId(), encodedSlices.next())));
