@@ -1,6 +1,5 @@
 package io.tierstream.chunk;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -10,6 +9,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.format.RowGroup;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins whole chunks under a new footer, from their footers alone. The new chunk is the added ranges in order, followed by

@@ -1,20 +1,19 @@
 package io.tierstream.chunk;
 
-import java.util.stream.IntStream;
-import org.apache.parquet.format.FileMetaData;
-import org.apache.parquet.format.SchemaElement;
 import com.github.luben.zstd.ZstdException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +64,9 @@ public final class ChunkMetadata {
     private ChunkMetadata(String objectKey, FileMetaData footer) {
         this.objectKey = objectKey;
         // Earlier formats have the same columns without field ids.
-        schema = footer.getSchema().size() > ParquetSchema.BUILT_IN.elements().size() ? footer.getSchema() : ParquetSchema.BUILT_IN.elements();
+        schema = footer.getSchema().size() > ParquetSchema.BUILT_IN.elements().size()
+                ? footer.getSchema()
+                : ParquetSchema.BUILT_IN.elements();
         rowGroups = footer.getRow_groups();
     }
 
@@ -114,14 +115,21 @@ public final class ChunkMetadata {
         int firstIndex = ParquetSchema.BUILT_IN.columns().size();
         int declaredCount = (rowGroups.get(0).getColumnsSize() - firstIndex) / 2; // Each has a status column too.
         return IntStream.range(0, declaredCount)
-                .mapToObj(index -> ColumnStatistics.combineSlices(ChunkSchema.getDeclaredFieldId(index),
-                        rowGroups.stream().map(group -> group.getColumns().get(firstIndex + index).getMeta_data()).toList()))
+                .mapToObj(index -> ColumnStatistics.combineSlices(
+                        ChunkSchema.getDeclaredFieldId(index),
+                        rowGroups.stream()
+                                .map(group -> group.getColumns()
+                                        .get(firstIndex + index)
+                                        .getMeta_data())
+                                .toList()))
                 .toList();
     }
 
     /** Returns the values of {@code positionColumn} in the slice with {@code sliceIndex}, in row order. */
     public long[] readColumn(int sliceIndex, PositionColumn positionColumn, RangeReader reader) {
-        Column column = positionColumn == PositionColumn.EVENT_OFFSET ? BuiltInColumns.EVENT_OFFSET : BuiltInColumns.APPEND_TIME;
+        Column column = positionColumn == PositionColumn.EVENT_OFFSET
+                ? BuiltInColumns.EVENT_OFFSET
+                : BuiltInColumns.APPEND_TIME;
         RowGroup group = rowGroups.get(sliceIndex);
         ColumnMetaData metadata = getColumn(group, column);
         ByteBuf input =

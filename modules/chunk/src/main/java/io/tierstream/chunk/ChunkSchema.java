@@ -23,7 +23,11 @@ public final class ChunkSchema {
     static final Field HEADER_VALUE = createLeaf(10, "value", FieldType.BINARY, false);
     static final Field VALUE = createLeaf(2, "value", FieldType.BINARY, false);
 
-    private static final Field HEADERS = new Field(3, "headers", FieldType.LIST, false,
+    private static final Field HEADERS = new Field(
+            3,
+            "headers",
+            FieldType.LIST,
+            false,
             List.of(new Field(8, "element", FieldType.STRUCT, true, List.of(HEADER_NAME, HEADER_VALUE))));
 
     private static final int DECODE_STATUS_ID = 12;
@@ -47,12 +51,14 @@ public final class ChunkSchema {
 
     /** Returns the top-level fields in stored order. */
     public static List<Field> listFields(List<DeclaredColumn> columns) {
-        List<Field> fields = new ArrayList<>(List.of(STREAM, SEGMENT_ID, EVENT_OFFSET, KEY, APPEND_TIME, EVENT_TIME, HEADERS, VALUE));
+        List<Field> fields = new ArrayList<>(
+                List.of(STREAM, SEGMENT_ID, EVENT_OFFSET, KEY, APPEND_TIME, EVENT_TIME, HEADERS, VALUE));
         List<Field> statuses = new ArrayList<>();
         for (int index = 0; index < columns.size(); index++) {
             DeclaredColumn column = columns.get(index);
             int id = getDeclaredFieldId(index);
-            fields.add(createLeaf(id, column.name(), FieldType.valueOf(column.type().name()), false));
+            fields.add(createLeaf(
+                    id, column.name(), FieldType.valueOf(column.type().name()), false));
             statuses.add(createLeaf(id + 1, column.name(), FieldType.STRING, false));
         }
         if (!statuses.isEmpty()) {

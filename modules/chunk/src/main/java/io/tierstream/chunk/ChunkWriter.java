@@ -1,14 +1,9 @@
 package io.tierstream.chunk;
 
-import io.tierstream.protocol.model.StreamConfig;
 import io.netty.buffer.ByteBufAllocator;
-import io.tierstream.protocol.codec.Checksums;
-import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.model.Slice;
-import java.util.ArrayList;
+import io.tierstream.protocol.model.StreamConfig;
 import java.util.List;
-import java.util.function.IntConsumer;
-import org.apache.parquet.format.ColumnMetaData;
 
 /** Encodes slices as one Parquet file with a row group for each. Thread-safe; equal inputs give equal bytes. */
 public final class ChunkWriter {
@@ -28,7 +23,8 @@ public final class ChunkWriter {
      * @param objectKey the name under which the caller will store the content
      * @param config has the declared columns and the storage of the inputs
      */
-    public static EncodedChunk writeChunk(ByteBufAllocator allocator, String objectKey, StreamConfig config, List<SliceInput> inputs) {
+    public static EncodedChunk writeChunk(
+            ByteBufAllocator allocator, String objectKey, StreamConfig config, List<SliceInput> inputs) {
         long estimatedBytes = 0;
         for (SliceInput input : inputs) {
             if (input.getEventCount() == 0) {

@@ -12,7 +12,14 @@ import org.apache.parquet.format.Type;
  * @param maxDefinitionLevel that of an entry that is not null
  * @param maxRepetitionLevel 1 for a column with several entries in a row, and otherwise 0
  */
-record Column(int index, int fieldId, List<String> path, Type type, Encoding encoding, byte maxDefinitionLevel, int maxRepetitionLevel) {
+record Column(
+        int index,
+        int fieldId,
+        List<String> path,
+        Type type,
+        Encoding encoding,
+        byte maxDefinitionLevel,
+        int maxRepetitionLevel) {
     @Override
     public String toString() {
         return String.join(".", path);

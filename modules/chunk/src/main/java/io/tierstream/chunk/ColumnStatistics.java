@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 public record ColumnStatistics(int fieldId, long nullCount, ChunkMetadata.@Nullable Bounds<Bytes> bounds) {
     /** Combines the column chunks of all slices. */
     static ColumnStatistics combineSlices(int fieldId, List<ColumnMetaData> columns) {
-        long nullCount = columns.stream().mapToLong(column -> column.getStatistics().getNull_count()).sum();
+        long nullCount = columns.stream()
+                .mapToLong(column -> column.getStatistics().getNull_count())
+                .sum();
         List<Statistics> withValues = columns.stream()
                 .filter(column -> column.getStatistics().getNull_count() < column.getNum_values())
                 .map(ColumnMetaData::getStatistics)
@@ -28,13 +30,25 @@ public record ColumnStatistics(int fieldId, long nullCount, ChunkMetadata.@Nulla
             return new ColumnStatistics(fieldId, nullCount, null);
         }
         Comparator<Bytes> order = getOrder(columns.get(0).getType());
-        return new ColumnStatistics(fieldId, nullCount, new ChunkMetadata.Bounds<>(
-                withValues.stream().map(statistics -> Bytes.wrap(statistics.getMin_value())).min(order).orElseThrow(),
-                withValues.stream().map(statistics -> Bytes.wrap(statistics.getMax_value())).max(order).orElseThrow()));
+        return new ColumnStatistics(
+                fieldId,
+                nullCount,
+                new ChunkMetadata.Bounds<>(
+                        withValues.stream()
+                                .map(statistics -> Bytes.wrap(statistics.getMin_value()))
+                                .min(order)
+                                .orElseThrow(),
+                        withValues.stream()
+                                .map(statistics -> Bytes.wrap(statistics.getMax_value()))
+                                .max(order)
+                                .orElseThrow()));
     }
 
     static byte[] encodeLong(long value) {
-        return ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).putLong(value).array();
+        return ByteBuffer.allocate(Long.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putLong(value)
+                .array();
     }
 
     static long decodeLong(byte[] encoded) {

@@ -2,22 +2,20 @@ package io.tierstream.chunk;
 
 import static io.tierstream.chunk.ColumnStatistics.encodeLong;
 
-import java.util.DoubleSummaryStatistics;
-import java.util.stream.IntStream;
-import org.apache.parquet.format.Type;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.event.EventRecord;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Type;
 
 /** Cuts columns into pages, encodes them and computes their statistics. Not thread-safe. */
 final class ColumnWriter {
@@ -56,7 +54,8 @@ final class ColumnWriter {
         byte[] definitionLevels = new byte[values.length];
         if (column.maxDefinitionLevel() > 0) {
             for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
-                definitionLevels[rowIndex] = values[rowIndex] == EventRecord.NO_EVENT_TIME ? 0 : column.maxDefinitionLevel();
+                definitionLevels[rowIndex] =
+                        values[rowIndex] == EventRecord.NO_EVENT_TIME ? 0 : column.maxDefinitionLevel();
             }
         }
         return writeIntegers(column, values, definitionLevels);
@@ -133,7 +132,8 @@ final class ColumnWriter {
         int[] indexesById = dictionary ? writeDictionary(column, values, sortedIds) : new int[sortedIds.length];
         for (int startIndex = 0; startIndex < ids.length; startIndex += PAGE_ENTRY_COUNT) {
             int endIndex = Math.min(startIndex + PAGE_ENTRY_COUNT, ids.length);
-            int valueCount = LevelEncoding.countLevel(definitionLevels, startIndex, endIndex, column.maxDefinitionLevel());
+            int valueCount =
+                    LevelEncoding.countLevel(definitionLevels, startIndex, endIndex, column.maxDefinitionLevel());
             DataPageHeaderV2 header = beginPage(column, definitionLevels, startIndex, endIndex, valueCount);
             IntStream pageIds = Arrays.stream(ids, startIndex, endIndex).filter(id -> id != KeyDictionary.NULL_KEY_ID);
             if (dictionary) {
@@ -142,7 +142,8 @@ final class ColumnWriter {
             } else {
                 pageIds.forEach(id -> appendPlain(column, values, id));
             }
-            pages.writeDataPage(header.setEncoding(dictionary ? Encoding.RLE_DICTIONARY : Encoding.PLAIN), levels, body);
+            pages.writeDataPage(
+                    header.setEncoding(dictionary ? Encoding.RLE_DICTIONARY : Encoding.PLAIN), levels, body);
         }
         Statistics statistics = nullCount == ids.length ? new Statistics() : computeBounds(column, values, sortedIds);
         return pages.finishColumn(column).setStatistics(statistics.setNull_count(nullCount));
@@ -243,7 +244,8 @@ final class ColumnWriter {
     private ColumnMetaData writeDictionaryIndexes(Column column, byte[] value, int rowCount) {
         int bitWidth = 1;
         LevelEncoding.writeRun(0, rowCount, body.clear().writeByte(bitWidth));
-        pages.writeDataPage(createHeader(column, rowCount, rowCount, 0).setEncoding(Encoding.RLE_DICTIONARY), levels.clear(), body);
+        pages.writeDataPage(
+                createHeader(column, rowCount, rowCount, 0).setEncoding(Encoding.RLE_DICTIONARY), levels.clear(), body);
         return pages.finishColumn(column)
                 .setStatistics(createStatistics(value, value).setNull_count(0));
     }

@@ -27,7 +27,8 @@ final class ExtractedColumn {
         WRONG_TYPE,
         INVALID_JSON;
 
-        private final ByteBuffer text = ByteBuffer.wrap(name().toLowerCase(Locale.ROOT).getBytes(UTF_8));
+        private final ByteBuffer text =
+                ByteBuffer.wrap(name().toLowerCase(Locale.ROOT).getBytes(UTF_8));
     }
 
     private static final Status[] STATUSES = Status.values();
@@ -62,7 +63,9 @@ final class ExtractedColumn {
     /** Takes the value of the row in progress from the current token. */
     void convertToken(JsonParser parser) throws IOException {
         try {
-            status = parser.hasToken(JsonToken.VALUE_NULL) ? Status.NULL : tryConvert(parser) ? Status.OK : Status.WRONG_TYPE;
+            status = parser.hasToken(JsonToken.VALUE_NULL)
+                    ? Status.NULL
+                    : tryConvert(parser) ? Status.OK : Status.WRONG_TYPE;
         } catch (ArithmeticException | NumberFormatException | DateTimeException | CharacterCodingException exception) {
             status = Status.WRONG_TYPE;
         }
@@ -77,7 +80,10 @@ final class ExtractedColumn {
 
     ColumnMetaData writeValues(Column column, ColumnWriter writer) {
         if (hasDictionary()) {
-            return writer.writeInterned(column, dictionary, Arrays.stream(values).mapToInt(id -> (int) id).toArray());
+            return writer.writeInterned(
+                    column,
+                    dictionary,
+                    Arrays.stream(values).mapToInt(id -> (int) id).toArray());
         }
         byte[] definitionLevels = new byte[rowCount];
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -111,10 +117,12 @@ final class ExtractedColumn {
         } else if (type == DeclaredColumn.Type.LONG && token.isNumeric()) {
             integer = readNumber(parser).longValueExact();
         } else if (type == DeclaredColumn.Type.DOUBLE && token.isNumeric()) {
-            return Double.isFinite(plainValue.putDouble(0, parser.getDoubleValue()).getDouble(0));
+            return Double.isFinite(
+                    plainValue.putDouble(0, parser.getDoubleValue()).getDouble(0));
         } else if (type == DeclaredColumn.Type.STRING && token == JsonToken.VALUE_STRING) {
             // Refuses an escaped surrogate without its pair, which has no UTF-8 encoding.
-            plainValue = utf8Encoder.encode(CharBuffer.wrap(parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength()));
+            plainValue = utf8Encoder.encode(
+                    CharBuffer.wrap(parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength()));
         } else if (type == DeclaredColumn.Type.TIMESTAMP && token.isNumeric()) {
             integer = Timestamps.convertNumber(readNumber(parser));
         } else if (type == DeclaredColumn.Type.TIMESTAMP && token == JsonToken.VALUE_STRING) {

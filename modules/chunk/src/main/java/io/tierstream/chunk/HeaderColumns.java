@@ -14,7 +14,8 @@ import java.util.List;
 record HeaderColumns(BinaryColumn names, BinaryColumn values) {
     static HeaderColumns create(int rowCount) {
         return new HeaderColumns(
-                new BinaryColumn(BuiltInColumns.HEADER_NAME, rowCount), new BinaryColumn(BuiltInColumns.HEADER_VALUE, rowCount));
+                new BinaryColumn(BuiltInColumns.HEADER_NAME, rowCount),
+                new BinaryColumn(BuiltInColumns.HEADER_VALUE, rowCount));
     }
 
     /** Adds a row from the {@code length} bytes of headers at {@code headersIndex}, encoded as in {@link EventRecord}. */

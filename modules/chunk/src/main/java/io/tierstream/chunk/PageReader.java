@@ -45,7 +45,8 @@ final class PageReader implements AutoCloseable {
 
     // What the rest of the slice may expand to.
     private int remainingBodyBytes = Limits.MAX_FRAME_BYTES;
-    private int remainingEntryCount = MAX_ENTRY_COUNT * ParquetSchema.BUILT_IN.columns().size();
+    private int remainingEntryCount =
+            MAX_ENTRY_COUNT * ParquetSchema.BUILT_IN.columns().size();
 
     /** Advances the reader index of {@code input}. */
     PageReader(ByteBuf input) {

@@ -1,8 +1,8 @@
 package io.tierstream.chunk;
 
-import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.chunk.ChunkSchema.Field;
 import io.tierstream.chunk.ChunkSchema.FieldType;
+import io.tierstream.protocol.model.DeclaredColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -43,7 +43,10 @@ record ParquetSchema(List<SchemaElement> elements, List<Column> columns) {
     }
 
     Column getColumn(int fieldId) {
-        return columns.stream().filter(column -> column.fieldId() == fieldId).findFirst().orElseThrow();
+        return columns.stream()
+                .filter(column -> column.fieldId() == fieldId)
+                .findFirst()
+                .orElseThrow();
     }
 
     private void addField(Field field, List<String> parentPath, int parentDefinitionLevel, int repetitionLevel) {
@@ -52,17 +55,27 @@ record ParquetSchema(List<SchemaElement> elements, List<Column> columns) {
         int definitionLevel = parentDefinitionLevel + (field.required() ? 0 : 1);
         elements.add(element);
         if (field.type() == FieldType.LIST) {
-            elements.add(new SchemaElement(LIST_GROUP).setRepetition_type(FieldRepetitionType.REPEATED).setNum_children(1));
+            elements.add(new SchemaElement(LIST_GROUP)
+                    .setRepetition_type(FieldRepetitionType.REPEATED)
+                    .setNum_children(1));
             addField(field.children().get(0), extendPath(path, LIST_GROUP), definitionLevel + 1, repetitionLevel + 1);
         } else if (field.type() == FieldType.STRUCT) {
             field.children().forEach(child -> addField(child, path, definitionLevel, repetitionLevel));
         } else {
             Encoding encoding = switch (element.getType()) {
                 case INT64 -> Encoding.DELTA_BINARY_PACKED;
-                case BYTE_ARRAY -> field.equals(ChunkSchema.KEY) ? Encoding.DELTA_BYTE_ARRAY : Encoding.DELTA_LENGTH_BYTE_ARRAY;
+                case BYTE_ARRAY ->
+                    field.equals(ChunkSchema.KEY) ? Encoding.DELTA_BYTE_ARRAY : Encoding.DELTA_LENGTH_BYTE_ARRAY;
                 default -> Encoding.PLAIN;
             };
-            columns.add(new Column(columns.size(), field.id(), path, element.getType(), encoding, (byte) definitionLevel, repetitionLevel));
+            columns.add(new Column(
+                    columns.size(),
+                    field.id(),
+                    path,
+                    element.getType(),
+                    encoding,
+                    (byte) definitionLevel,
+                    repetitionLevel));
         }
     }
 
@@ -75,10 +88,19 @@ record ParquetSchema(List<SchemaElement> elements, List<Column> columns) {
             case LONG -> element.setType(Type.INT64);
             case DOUBLE -> element.setType(Type.DOUBLE);
             case BINARY -> element.setType(Type.BYTE_ARRAY);
-            case STRING -> element.setType(Type.BYTE_ARRAY).setConverted_type(ConvertedType.UTF8).setLogicalType(LogicalType.STRING(new StringType()));
-            case TIMESTAMP -> element.setType(Type.INT64).setConverted_type(ConvertedType.TIMESTAMP_MICROS)
-                    .setLogicalType(LogicalType.TIMESTAMP(new TimestampType(true, TimeUnit.MICROS(new MicroSeconds()))));
-            case LIST -> element.setNum_children(1).setConverted_type(ConvertedType.LIST).setLogicalType(LogicalType.LIST(new ListType()));
+            case STRING ->
+                element.setType(Type.BYTE_ARRAY)
+                        .setConverted_type(ConvertedType.UTF8)
+                        .setLogicalType(LogicalType.STRING(new StringType()));
+            case TIMESTAMP ->
+                element.setType(Type.INT64)
+                        .setConverted_type(ConvertedType.TIMESTAMP_MICROS)
+                        .setLogicalType(
+                                LogicalType.TIMESTAMP(new TimestampType(true, TimeUnit.MICROS(new MicroSeconds()))));
+            case LIST ->
+                element.setNum_children(1)
+                        .setConverted_type(ConvertedType.LIST)
+                        .setLogicalType(LogicalType.LIST(new ListType()));
             case STRUCT -> element.setNum_children(field.children().size());
         };
     }

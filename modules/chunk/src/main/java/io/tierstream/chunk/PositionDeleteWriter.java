@@ -1,17 +1,14 @@
 package io.tierstream.chunk;
 
-import io.tierstream.chunk.ChunkSchema.FieldType;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.tierstream.chunk.ChunkSchema.FieldType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.Type;
 
 /**
  * Encodes the Parquet file with which an Iceberg table hides rows of one chunk: the columns {@code file_path} and {@code pos}.
@@ -23,9 +20,11 @@ public final class PositionDeleteWriter implements AutoCloseable {
 
     private static final int POSITION_FIELD_ID = 2147483545;
 
-    private static final ParquetSchema SCHEMA = ParquetSchema.convertFields("table", List.of(
-            ChunkSchema.createLeaf(FILE_PATH_FIELD_ID, "file_path", FieldType.STRING, true),
-            ChunkSchema.createLeaf(POSITION_FIELD_ID, "pos", FieldType.LONG, true)));
+    private static final ParquetSchema SCHEMA = ParquetSchema.convertFields(
+            "table",
+            List.of(
+                    ChunkSchema.createLeaf(FILE_PATH_FIELD_ID, "file_path", FieldType.STRING, true),
+                    ChunkSchema.createLeaf(POSITION_FIELD_ID, "pos", FieldType.LONG, true)));
 
     private static final int GROUP_ROW_COUNT = 1 << 18;
 

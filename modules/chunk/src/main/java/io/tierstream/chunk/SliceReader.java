@@ -108,8 +108,8 @@ public final class SliceReader {
         SliceChecks.checkEqual(
                 "last append time", appendTimes[rowIndexes[rowIndexes.length - 1]], slice.lastAppendTimeMicros());
         long[] eventTimes = columns.readLongs(BuiltInColumns.EVENT_TIME);
-        var headers =
-                new HeaderColumns(columns.readBinaries(BuiltInColumns.HEADER_NAME), columns.readBinaries(BuiltInColumns.HEADER_VALUE));
+        var headers = new HeaderColumns(
+                columns.readBinaries(BuiltInColumns.HEADER_NAME), columns.readBinaries(BuiltInColumns.HEADER_VALUE));
         SliceChecks.checkEqual(
                 "header value count",
                 headers.values().getEntryCount(),

@@ -45,6 +45,8 @@ final class Timestamps {
         if (unitIndex > NANOS_UNIT_INDEX || number.scale() > MAX_SCALE) {
             throw new DateTimeException("number=" + number + " is outside the range of timestamps");
         }
-        return number.scaleByPowerOfTen(MICROS_DIGITS - DIGITS_PER_UNIT * (int) unitIndex).setScale(0, RoundingMode.FLOOR).longValueExact();
+        return number.scaleByPowerOfTen(MICROS_DIGITS - DIGITS_PER_UNIT * (int) unitIndex)
+                .setScale(0, RoundingMode.FLOOR)
+                .longValueExact();
     }
 }

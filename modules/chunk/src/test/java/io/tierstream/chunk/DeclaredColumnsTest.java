@@ -2,7 +2,6 @@ package io.tierstream.chunk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Collectors;
 import io.netty.buffer.ByteBufUtil;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.DeclaredColumn;
@@ -10,13 +9,9 @@ import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Properties;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -67,33 +62,45 @@ class DeclaredColumnsTest {
             timestamp=/a | {"a":1e-999999999}                     | wrong_type
             """)
     void convertsFieldOrRecordsWhyItIsNull(String declaration, String value, String expected) throws Exception {
-        SliceFixture fixture = SliceFixture.create(1, index -> null, index -> value == null ? null : Bytes.ofUtf8(value));
+        SliceFixture fixture =
+                SliceFixture.create(1, index -> null, index -> value == null ? null : Bytes.ofUtf8(value));
         EncodedChunk chunk = SliceFixture.writeChunk(declareColumns("c:" + declaration), List.of(fixture));
 
         String column = declaration.startsWith("timestamp") ? "epoch_us(c)" : "c";
-        assertThat(queryChunk(chunk, "SELECT concat_ws(' ', decode_status.c, " + column + ") FROM %s")).containsExactly(expected);
+        assertThat(queryChunk(chunk, "SELECT concat_ws(' ', decode_status.c, " + column + ") FROM %s"))
+                .containsExactly(expected);
     }
 
     @Test
     void agreesWithDuckDbsJsonFunctionsOverManyPagesAndUnderFilters() throws Exception {
         var random = new Random(1);
         List<SliceFixture> fixtures = IntStream.of(70_000, 500, 1)
-                .mapToObj(count -> SliceFixture.create(count, TelemetryGenerator::createKey, index -> generateValue(random, count)))
+                .mapToObj(count -> SliceFixture.create(
+                        count, TelemetryGenerator::createKey, index -> generateValue(random, count)))
                 .toList();
         EncodedChunk chunk = SliceFixture.writeChunk(
-                declareColumns("b:boolean=/b", "l:long=/l", "d:double=/d", "r:double=/r", "s:string=/s", "u:string=/u"), fixtures);
+                declareColumns("b:boolean=/b", "l:long=/l", "d:double=/d", "r:double=/r", "s:string=/s", "u:string=/u"),
+                fixtures);
 
         for (int index = 0; index < fixtures.size(); index++) {
-            assertThat(SliceFixture.decodeEvents(chunk, index)).isEqualTo(fixtures.get(index).events());
+            assertThat(SliceFixture.decodeEvents(chunk, index))
+                    .isEqualTo(fixtures.get(index).events());
         }
-        for (String filter : List.of("b::BOOLEAN", "l::BIGINT < -900", "d::DOUBLE > 0", "r::DOUBLE <= 0", "s::VARCHAR = 's3'", "u::VARCHAR > 'x5'")) {
+        for (String filter : List.of(
+                "b::BOOLEAN",
+                "l::BIGINT < -900",
+                "d::DOUBLE > 0",
+                "r::DOUBLE <= 0",
+                "s::VARCHAR = 's3'",
+                "u::VARCHAR > 'x5'")) {
             String name = filter.substring(0, 1);
             String field = "(decode(value)->>'" + name + "')";
             String select = "SELECT event_offset || ' ' || ";
             String cast = filter.split(" ", -1)[0].substring(1);
             assertThat(queryChunk(chunk, select + name + " FROM %s WHERE " + filter))
                     .isNotEmpty()
-                    .isEqualTo(queryChunk(chunk, select + field + cast + " FROM %s WHERE " + field + filter.substring(1)));
+                    .isEqualTo(
+                            queryChunk(chunk, select + field + cast + " FROM %s WHERE " + field + filter.substring(1)));
         }
     }
 
@@ -105,9 +112,27 @@ class DeclaredColumnsTest {
         EncodedChunk chunk = SliceFixture.writeChunk(declareColumns("s:string=/s", "d:double=/d"), fixtures);
 
         assertThat(ChunkMetadata.decodeFooter("chunk", chunk.content()).listDeclaredColumns())
-                .containsExactly(new ColumnStatistics(100, 8, null), new ColumnStatistics(102, 2, new ChunkMetadata.Bounds<>(encodeDouble(-2.5), encodeDouble(0))));
+                .containsExactly(
+                        new ColumnStatistics(100, 8, null),
+                        new ColumnStatistics(102, 2, new ChunkMetadata.Bounds<>(encodeDouble(-2.5), encodeDouble(0))));
         assertThat(queryChunk(chunk, "SELECT name || field_id FROM parquet_schema(%s) WHERE field_id IS NOT NULL"))
-                .containsExactly("stream11", "segment_id6", "event_offset7", "key1", "append_time4", "event_time5", "headers3", "element8", "name9", "value10", "value2", "s100", "d102", "decode_status12", "s101", "d103");
+                .containsExactly(
+                        "stream11",
+                        "segment_id6",
+                        "event_offset7",
+                        "key1",
+                        "append_time4",
+                        "event_time5",
+                        "headers3",
+                        "element8",
+                        "name9",
+                        "value10",
+                        "value2",
+                        "s100",
+                        "d102",
+                        "decode_status12",
+                        "s101",
+                        "d103");
     }
 
     @Test
@@ -141,7 +166,8 @@ class DeclaredColumnsTest {
     }
 
     private static StreamConfig declareColumns(String... declarations) {
-        return StreamConfig.DEFAULT.withColumns(Stream.of(declarations).map(DeclaredColumn::parseDeclaration).toList(), Storage.ROWS);
+        return StreamConfig.DEFAULT.withColumns(
+                Stream.of(declarations).map(DeclaredColumn::parseDeclaration).toList(), Storage.ROWS);
     }
 
     /** {@code query} has a placeholder for the file. */

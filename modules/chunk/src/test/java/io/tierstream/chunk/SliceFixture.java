@@ -1,6 +1,5 @@
 package io.tierstream.chunk;
 
-import io.tierstream.protocol.model.StreamConfig;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -11,6 +10,7 @@ import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.StreamConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -88,7 +88,8 @@ record SliceFixture(String streamName, long segmentId, List<StoredEvent> events)
     static EncodedChunk writeChunk(StreamConfig config, List<SliceFixture> fixtures) {
         EncodedChunk chunk = ChunkWriter.writeChunk(
                 UnpooledByteBufAllocator.DEFAULT,
-                OBJECT_KEY, config,
+                OBJECT_KEY,
+                config,
                 fixtures.stream().map(SliceFixture::createInput).toList());
         byte[] content = ByteBufUtil.getBytes(chunk.content());
         chunk.content().release();

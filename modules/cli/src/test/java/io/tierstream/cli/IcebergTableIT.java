@@ -4,19 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.tierstream.client.StreamUpdate;
-import io.tierstream.protocol.model.DeclaredColumn;
-import io.tierstream.protocol.model.Storage;
-import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.cli.cluster.LocalCluster;
 import io.tierstream.cli.cluster.TemporaryCluster;
 import io.tierstream.client.Admin;
 import io.tierstream.client.Event;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.event.Header;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.DeclaredColumn;
+import io.tierstream.protocol.model.Storage;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.server.config.Settings;
 import io.tierstream.testkit.MinioServer;
 import java.io.IOException;
@@ -49,7 +49,8 @@ class IcebergTableIT {
             List.of("small0", "small1", "small2", "small3", "small4", "small5");
     private static final List<Bytes> BOUNDARIES = List.of(Bytes.ofUtf8("k3"), Bytes.ofUtf8("k6"));
 
-    private static final StreamConfig CONFIG = StreamConfig.DEFAULT.withColumns(List.of(DeclaredColumn.parseDeclaration("number:long=/n")), Storage.ROWS);
+    private static final StreamConfig CONFIG =
+            StreamConfig.DEFAULT.withColumns(List.of(DeclaredColumn.parseDeclaration("number:long=/n")), Storage.ROWS);
 
     @TempDir
     Path directory;
@@ -138,7 +139,16 @@ class IcebergTableIT {
                 admin.truncateStream(STREAM_NAME, times.get(round == 1 ? 75 : times.size() * round / 20));
             }
             if (round == 3) {
-                admin.updateStream(STREAM_NAME, new StreamUpdate(null, null, null, null, null, List.of(DeclaredColumn.parseDeclaration("later:double=/n")), null));
+                admin.updateStream(
+                        STREAM_NAME,
+                        new StreamUpdate(
+                                null,
+                                null,
+                                null,
+                                null,
+                                null,
+                                List.of(DeclaredColumn.parseDeclaration("later:double=/n")),
+                                null));
             }
             int publisherId =
                     admin.getClusterStatus().view().containers().getFirst().nodeId();
@@ -161,7 +171,9 @@ class IcebergTableIT {
 
         snapshots.forEach(snapshot -> checkSnapshot(snapshot, false));
         assertThat(snapshots).anyMatch(snapshot -> snapshot.deletedRowCount() > 0);
-        assertThat(snapshots).anyMatch(snapshot -> snapshot.laterColumnRowCount() > 0 && snapshot.laterColumnRowCount() < snapshot.rows().size());
+        assertThat(snapshots)
+                .anyMatch(snapshot -> snapshot.laterColumnRowCount() > 0
+                        && snapshot.laterColumnRowCount() < snapshot.rows().size());
         assertThat(snapshots.getLast().endOffsets().lastKey())
                 .isGreaterThan(snapshots.getFirst().endOffsets().lastKey());
     }
@@ -226,7 +238,8 @@ class IcebergTableIT {
         try (EventWriter writer = client.createWriter(STREAM_NAME)) {
             for (int index = 0; !stopped.get(); index++) {
                 byte[] key = ("k" + index * 7 % 10).getBytes(UTF_8);
-                byte[] value = index % 11 == 0 ? new byte[] {-1, (byte) index} : ("{\"n\":" + index + "}").getBytes(UTF_8);
+                byte[] value =
+                        index % 11 == 0 ? new byte[] {-1, (byte) index} : ("{\"n\":" + index + "}").getBytes(UTF_8);
                 var _ = writer.append(
                         key,
                         index % 13 == 0 ? null : value,

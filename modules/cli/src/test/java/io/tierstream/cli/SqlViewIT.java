@@ -74,7 +74,8 @@ class SqlViewIT {
     @Test
     void exposesDeclaredColumnsAndMarksRowsFromBeforeEach() throws IOException, SQLException {
         var history = new HistoryFixture(client, cluster);
-        String expression = "concat_ws(' ', event_offset, speed, decode_status.speed, \"order\", decode_status.\"order\")";
+        String expression =
+                "concat_ws(' ', event_offset, speed, decode_status.speed, \"order\", decode_status.\"order\")";
         client.getAdmin().createStream("typed");
         List<String> updates = List.of("--column speed:double=/speed", "--column order:string=/id", "--storage rows");
         for (String update : updates) {
@@ -83,10 +84,13 @@ class SqlViewIT {
             }
             client.getAdmin().flushStream("typed");
             commands.runCommand("stream update typed " + update);
-            assertThat(history.queryView(commands, "typed", "", "speed::VARCHAR").getFirst()).isNull();
+            assertThat(history.queryView(commands, "typed", "", "speed::VARCHAR")
+                            .getFirst())
+                    .isNull();
         }
 
-        assertThat(history.queryView(commands, "typed", "", expression)).containsExactly("0", "1 1.5 ok", "2 1.5 ok wrong_type");
+        assertThat(history.queryView(commands, "typed", "", expression))
+                .containsExactly("0", "1 1.5 ok", "2 1.5 ok wrong_type");
     }
 
     @Test

@@ -3,8 +3,6 @@ package io.tierstream.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierstream.client.Event;
 import io.tierstream.testkit.MinioServer;
@@ -18,6 +16,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32;
 
@@ -47,7 +47,12 @@ final class TableReader implements AutoCloseable {
     }
 
     /** The rows of a snapshot, each as {@link #formatEvent} gives it, and the selection that its summary records. */
-    record Snapshot(List<String> rows, Instant startTime, NavigableMap<Long, Long> endOffsets, long deletedRowCount, long laterColumnRowCount) {
+    record Snapshot(
+            List<String> rows,
+            Instant startTime,
+            NavigableMap<Long, Long> endOffsets,
+            long deletedRowCount,
+            long laterColumnRowCount) {
         boolean selectsEvent(Event event) {
             long endOffset = endOffsets.getOrDefault(
                     event.segmentId(), event.segmentId() < endOffsets.lastKey() ? Long.MAX_VALUE : 0);
@@ -101,7 +106,7 @@ final class TableReader implements AutoCloseable {
                         event.getEventTime() == null ? "None" : event.eventTimeMicros(),
                         computeChecksum(event.key()),
                         computeChecksum(event.value()),
- formatNumber(event.value()),
+                        formatNumber(event.value()),
                         event.headers().stream()
                                 .map(header -> " " + header.name() + "=" + computeChecksum(header.value()))
                                 .collect(Collectors.joining()));
@@ -129,7 +134,8 @@ final class TableReader implements AutoCloseable {
                 result.get("rows").valueStream().map(JsonNode::asText).toList(),
                 Instant.parse(summary.path("tierstream.start-time").asText(Instant.EPOCH.toString())),
                 endOffsets,
-                summary.get("total-position-deletes").asLong(), result.get("later_count").asLong());
+                summary.get("total-position-deletes").asLong(),
+                result.get("later_count").asLong());
     }
 
     @Override

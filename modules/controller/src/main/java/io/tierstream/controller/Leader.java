@@ -180,7 +180,10 @@ final class Leader {
             case ConfigureStream update ->
                 updates.submitUpdate(update, result -> {
                     if (result instanceof Layout layout
-                            && (update.retentionMillis() != null || update.retentionBytes() != null || !update.addedColumns().isEmpty() || update.storage() != null)) {
+                            && (update.retentionMillis() != null
+                                    || update.retentionBytes() != null
+                                    || !update.addedColumns().isEmpty()
+                                    || update.storage() != null)) {
                         streamRequests.awaitDelivery(layout, update.requestToken(), reply);
                     } else {
                         reply.accept(result);

@@ -2,12 +2,11 @@ package io.tierstream.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.apache.iceberg.Schema;
-import io.tierstream.protocol.model.DeclaredColumn;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierstream.chunk.PositionDeleteWriter;
 import io.tierstream.protocol.message.IcebergMessage.TableVersion;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.io.IOException;
@@ -26,6 +25,7 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotRef;
@@ -83,18 +83,20 @@ final class StoredTable implements TableOperations {
 
     /** Returns this version as if it had no files and no progress. */
     StoredTable withoutSnapshot() {
-        return new StoredTable(
-                bucket,
-                keys,
-                version,
-                copyDefinition().build());
+        return new StoredTable(bucket, keys, version, copyDefinition().build());
     }
 
     /** Returns this version with a current schema that has {@code columns}, in memory only. */
     StoredTable withColumns(List<DeclaredColumn> columns) {
         Schema schema = TableSchema.createSchema(columns);
         int lastColumnId = Math.max(metadata.lastColumnId(), schema.highestFieldId());
-        return new StoredTable(bucket, keys, version, TableMetadata.buildFrom(metadata).setCurrentSchema(schema, lastColumnId).build());
+        return new StoredTable(
+                bucket,
+                keys,
+                version,
+                TableMetadata.buildFrom(metadata)
+                        .setCurrentSchema(schema, lastColumnId)
+                        .build());
     }
 
     boolean hasSnapshot() {
@@ -269,7 +271,13 @@ final class StoredTable implements TableOperations {
                 bucket,
                 keys,
                 version,
-                startMetadata(bucket, keys, UUID.randomUUID().toString(), List.of(), TableSchema.createSchema(List.of())).build());
+                startMetadata(
+                                bucket,
+                                keys,
+                                UUID.randomUUID().toString(),
+                                List.of(),
+                                TableSchema.createSchema(List.of()))
+                        .build());
     }
 
     /** Returns a builder with this version's id and schemas. */
@@ -278,10 +286,14 @@ final class StoredTable implements TableOperations {
     }
 
     /** Adding {@code allSchemas} in their order keeps their ids. */
-    private static TableMetadata.Builder startMetadata(BlockingBucket bucket, TableKeys keys, String tableUuid, List<Schema> allSchemas, Schema schema) {
+    private static TableMetadata.Builder startMetadata(
+            BlockingBucket bucket, TableKeys keys, String tableUuid, List<Schema> allSchemas, Schema schema) {
         TableMetadata.Builder builder = TableMetadata.buildFromEmpty(2);
         allSchemas.forEach(builder::addSchema);
-        int lastColumnId = Stream.concat(allSchemas.stream(), Stream.of(schema, TableSchema.CHUNK_SCHEMA)).mapToInt(Schema::highestFieldId).max().orElseThrow();
+        int lastColumnId = Stream.concat(allSchemas.stream(), Stream.of(schema, TableSchema.CHUNK_SCHEMA))
+                .mapToInt(Schema::highestFieldId)
+                .max()
+                .orElseThrow();
         builder.assignUUID(tableUuid)
                 .setLocation(bucket.getUrl(keys.getLocationKey()))
                 .setCurrentSchema(schema, lastColumnId)

@@ -3,18 +3,16 @@ package io.tierstream.iceberg;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 
-import org.apache.iceberg.types.Types.NestedField;
-import org.apache.iceberg.types.Type;
-import java.util.Comparator;
-import io.tierstream.chunk.ColumnStatistics;
-import io.tierstream.chunk.ChunkSchema.Field;
-import io.tierstream.chunk.ChunkSchema;
-import io.tierstream.protocol.model.Bytes;
-import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.chunk.ChunkMetadata.Bounds;
 import io.tierstream.chunk.ChunkMetadata.SliceStatistics;
+import io.tierstream.chunk.ChunkSchema;
+import io.tierstream.chunk.ChunkSchema.Field;
+import io.tierstream.chunk.ColumnStatistics;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.DeclaredColumn;
 import java.nio.ByteBuffer;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +37,10 @@ import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.transforms.Transform;
 import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,17 +94,22 @@ final class TableSchema {
     /** Returns the built-in columns in the order of their ids, the declared ones, and their statuses. */
     static Schema createSchema(List<DeclaredColumn> columns) {
         Map<String, String> docs = new HashMap<>();
-        columns.forEach(column -> docs.put(column.name(),
+        columns.forEach(column -> docs.put(
+                column.name(),
                 "The field %s of the value. %s.%s says why it is null, and is itself null in rows from before the column."
                         .formatted(column.formatPointer(), ChunkSchema.DECODE_STATUS, column.name())));
         return new Schema(ChunkSchema.listFields(columns).stream()
                 .filter(field -> !field.equals(ChunkSchema.STREAM))
-                .sorted(Comparator.comparing((Field field) -> field.name().equals(ChunkSchema.DECODE_STATUS)).thenComparingInt(Field::id))
-                .map(field -> NestedField.from(convertField(field)).withDoc(docs.get(field.name())).build())
+                .sorted(Comparator.comparing((Field field) -> field.name().equals(ChunkSchema.DECODE_STATUS))
+                        .thenComparingInt(Field::id))
+                .map(field -> NestedField.from(convertField(field))
+                        .withDoc(docs.get(field.name()))
+                        .build())
                 .toList());
     }
 
-    static DataFile describeChunk(String url, long sizeBytes, List<SliceStatistics> slices, List<ColumnStatistics> declaredColumns) {
+    static DataFile describeChunk(
+            String url, long sizeBytes, List<SliceStatistics> slices, List<ColumnStatistics> declaredColumns) {
         long rowCount = slices.stream().mapToLong(SliceStatistics::rowCount).sum();
         Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
         Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
@@ -126,7 +131,8 @@ final class TableSchema {
                         slices.stream()
                                 .mapToLong(SliceStatistics::nullEventTimeCount)
                                 .sum()));
-        for (ColumnStatistics column : declaredColumns.stream().limit(MAX_STATISTICS_COLUMN_COUNT).toList()) {
+        for (ColumnStatistics column :
+                declaredColumns.stream().limit(MAX_STATISTICS_COLUMN_COUNT).toList()) {
             nullCounts.put(column.fieldId(), column.nullCount());
             Bounds<Bytes> bounds = column.bounds();
             if (bounds != null) {
@@ -176,7 +182,8 @@ final class TableSchema {
     }
 
     private static NestedField convertField(Field field) {
-        List<NestedField> children = field.children().stream().map(TableSchema::convertField).toList();
+        List<NestedField> children =
+                field.children().stream().map(TableSchema::convertField).toList();
         Type type = switch (field.type()) {
             case BOOLEAN -> Types.BooleanType.get();
             case LONG -> Types.LongType.get();
@@ -184,7 +191,9 @@ final class TableSchema {
             case STRING -> Types.StringType.get();
             case TIMESTAMP -> Types.TimestampType.withZone();
             case BINARY -> Types.BinaryType.get();
-            case LIST -> Types.ListType.ofRequired(children.getFirst().fieldId(), children.getFirst().type());
+            case LIST ->
+                Types.ListType.ofRequired(
+                        children.getFirst().fieldId(), children.getFirst().type());
             case STRUCT -> Types.StructType.of(children);
         };
         return field.required() ? required(field.id(), field.name(), type) : optional(field.id(), field.name(), type);
@@ -219,7 +228,8 @@ final class TableSchema {
 
     /** The builder would give every spec's field the same id. */
     private static PartitionSpec createSpec(int specId, String unit) {
-        return PartitionSpecParser.fromJson(BUILT_IN_SCHEMA, """
+        return PartitionSpecParser.fromJson(
+                BUILT_IN_SCHEMA, """
                 {"spec-id": %d, "fields": [{"source-id": %d, "field-id": %d, "name": "append_%s", "transform": "%s"}]}
                 """.formatted(specId, APPEND_TIME_ID, 1000 + specId, unit, unit));
     }

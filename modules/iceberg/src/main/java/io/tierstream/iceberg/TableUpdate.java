@@ -267,7 +267,9 @@ final class TableUpdate {
         if (slices.stream().allMatch(selection::hidesWholeSlice)) {
             return new FileChange(key, stored, null, pendingTimeMicros);
         }
-        DataFile data = stored == null ? TableSchema.describeChunk(bucket.getUrl(key), sizeBytes, slices, chunk.listDeclaredColumns()) : stored.data;
+        DataFile data = stored == null
+                ? TableSchema.describeChunk(bucket.getUrl(key), sizeBytes, slices, chunk.listDeclaredColumns())
+                : stored.data;
         try (var hiddenRows = new PositionDeleteWriter(data.location())) {
             selection.findHiddenRows(
                     chunk, (offset, length) -> bucket.readRange(key, offset, length), hiddenRows::addRow);

@@ -239,7 +239,13 @@ final class TableWriter {
                 return base; // Without an acknowledgement, the stream remains changed.
             }
             table = required || base.hasSnapshot() || !changes.addedKeys().isEmpty()
-                    ? new TableUpdate(bucket, fileExecutor, base.withColumns(layout.stream().config().columns()), changes, memory).commitVersion()
+                    ? new TableUpdate(
+                                    bucket,
+                                    fileExecutor,
+                                    base.withColumns(layout.stream().config().columns()),
+                                    changes,
+                                    memory)
+                            .commitVersion()
                     : base;
         }
         checkBucket(layout.containerIds(), table.hasSnapshot() ? keys.getMetadataKey(table.getVersion()) : null);

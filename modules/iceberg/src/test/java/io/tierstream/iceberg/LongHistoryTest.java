@@ -192,7 +192,8 @@ class LongHistoryTest {
                 0);
         String key = "data/stream-7/container-%d/%016x/compacted-%d.parquet"
                 .formatted(containerId, new SplittableRandom(containerId).nextLong(), startMicros / CHUNK_MICROS);
-        return TableSchema.describeChunk(bucket.getUrl(key), random.nextInt(118_000_000, 133_000_000), List.of(slice), List.of());
+        return TableSchema.describeChunk(
+                bucket.getUrl(key), random.nextInt(118_000_000, 133_000_000), List.of(slice), List.of());
     }
 
     private void exportObjects() throws IOException {

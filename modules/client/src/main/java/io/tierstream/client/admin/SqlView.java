@@ -1,9 +1,9 @@
 package io.tierstream.client.admin;
 
-import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.client.cluster.TimeBounds;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import java.time.Instant;
@@ -67,13 +67,16 @@ record SqlView(
     String formatStatement() {
         String select = files.isEmpty()
                 ? EMPTY_SELECT + formatDeclaredColumns(NULL_COLUMN, NULL_STATUS) + "\nWHERE false"
-                : "SELECT " + COLUMNS + formatDeclaredColumns("\"%s\"", "decode_status") + "\nFROM " + formatSource() + "\nWHERE " + String.join("\n  AND ", getConditions());
+                : "SELECT " + COLUMNS + formatDeclaredColumns("\"%s\"", "decode_status") + "\nFROM " + formatSource()
+                        + "\nWHERE " + String.join("\n  AND ", getConditions());
         return DECODE_MACRO + "CREATE OR REPLACE VIEW \"" + start.stream().name() + "\" AS\n" + select + ";";
     }
 
     /** A declared column is missing from earlier chunks, and may be missing from all. An empty relation then supplies it. */
     private String formatSource() {
-        String chunks = "read_parquet([\n  " + files.stream().map(SqlView::quoteText).collect(Collectors.joining(",\n  ")) + "\n], hive_partitioning = false";
+        String chunks =
+                "read_parquet([\n  " + files.stream().map(SqlView::quoteText).collect(Collectors.joining(",\n  "))
+                        + "\n], hive_partitioning = false";
         return start.stream().config().columns().isEmpty()
                 ? chunks + ")"
                 : "(SELECT NULL::VARCHAR AS stream" + formatDeclaredColumns(NULL_COLUMN, NULL_STATUS)
@@ -86,7 +89,9 @@ record SqlView(
         if (columns.isEmpty()) {
             return "";
         }
-        String statusType = columns.stream().map(column -> "\"" + column.name() + "\" VARCHAR").collect(Collectors.joining(", ", "STRUCT(", ")"));
+        String statusType = columns.stream()
+                .map(column -> "\"" + column.name() + "\" VARCHAR")
+                .collect(Collectors.joining(", ", "STRUCT(", ")"));
         return columns.stream()
                 .map(column -> columnFormat.formatted(column.name(), getSqlType(column.type())))
                 .collect(Collectors.joining(", ", ",\n  ", ", " + statusFormat.formatted(statusType)));

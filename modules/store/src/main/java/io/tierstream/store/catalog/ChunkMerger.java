@@ -254,8 +254,9 @@ final class ChunkMerger {
             var range = concatenation.addChunk(
                     source.chunk.slices.stream().map(SliceEntry::slice).toList(), source.footer);
             if (range != null) { // Otherwise a column was declared after the first source, and this one stays as it is.
-            ranges.add(new ObjectRange(source.chunk.getObjectKey(), range.offset(), range.length(), range.checksum()));
-            entries.addAll(source.chunk.slices);
+                ranges.add(
+                        new ObjectRange(source.chunk.getObjectKey(), range.offset(), range.length(), range.checksum()));
+                entries.addAll(source.chunk.slices);
             }
         }
         var changes = new IndexChanges();

@@ -1,6 +1,5 @@
 package io.tierstream.store.catalog;
 
-import io.tierstream.protocol.model.StreamInfo;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -10,6 +9,7 @@ import io.tierstream.chunk.EncodedChunk;
 import io.tierstream.chunk.SliceInput;
 import io.tierstream.chunk.SliceReader;
 import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.runtime.CoalescingRunner;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.ObjectStore;
@@ -347,10 +347,7 @@ final class Compactor {
         List<String> writtenKeys = new ArrayList<>();
         return context.bucket()
                 .runOnWorker(() -> encodeChunk(
-                        allocator,
-                        objectKey,
-                        info,
-                        mergeSlices(info.name(), sliceBytes, sources, contents)))
+                        allocator, objectKey, info, mergeSlices(info.name(), sliceBytes, sources, contents)))
                 .thenCompose(chunk -> context.bucket()
                         .writeChunk(
                                 objectKey,
@@ -446,7 +443,10 @@ final class Compactor {
         List<SliceEntry> slices = new ArrayList<>();
         for (int index = 0; index < inputs.size(); index++) {
             slices.add(new SliceEntry(
-                    stream.streamId(), inputs.get(index).getSegmentId(), chunk.slices().get(index), SliceEntry.FINAL));
+                    stream.streamId(),
+                    inputs.get(index).getSegmentId(),
+                    chunk.slices().get(index),
+                    SliceEntry.FINAL));
         }
         return new CompactedChunk(content, slices);
     }

@@ -1,15 +1,15 @@
 package io.tierstream.store.tiering;
 
-import io.tierstream.chunk.ChunkMetadata;
-import io.tierstream.protocol.model.StreamConfig;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.tierstream.chunk.BlockScanner;
+import io.tierstream.chunk.ChunkMetadata;
 import io.tierstream.chunk.ChunkWriter;
 import io.tierstream.chunk.EncodedChunk;
 import io.tierstream.chunk.SliceInput;
 import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.store.catalog.ObjectKeys;
 import io.tierstream.store.log.LogEntry;
@@ -101,13 +101,16 @@ final class ChunkEncoder {
         List<SliceInput> inputs = new ArrayList<>();
         segmentIds.forEach((long segmentId) -> inputs.addAll(segments.get(segmentId).inputs));
         // Compaction applies a stream's settings to its slices of a shared chunk.
-        StreamConfig config = ChunkMetadata.isShared(objectKey) ? StreamConfig.DEFAULT : segments.get(segmentIds.getLong(0)).stream.config();
+        StreamConfig config = ChunkMetadata.isShared(objectKey)
+                ? StreamConfig.DEFAULT
+                : segments.get(segmentIds.getLong(0)).stream.config();
         long maxChunkBytes = FULL_SLICES_PER_CHUNK * sliceBytes;
         for (int startIndex = 0, endIndex = 0; startIndex < inputs.size(); startIndex = endIndex) {
             for (long byteCount = 0; endIndex < inputs.size() && byteCount < maxChunkBytes; endIndex++) {
                 byteCount += inputs.get(endIndex).getRecordBytes();
             }
-            chunks.add(encodeChunk(allocator, getPartKey(objectKey, startIndex), config, inputs.subList(startIndex, endIndex)));
+            chunks.add(encodeChunk(
+                    allocator, getPartKey(objectKey, startIndex), config, inputs.subList(startIndex, endIndex)));
         }
     }
 
@@ -118,7 +121,8 @@ final class ChunkEncoder {
                 : objectKey.substring(0, nameIndex) + "part" + firstSliceIndex + "-" + objectKey.substring(nameIndex);
     }
 
-    private static Chunk encodeChunk(ByteBufAllocator allocator, String objectKey, StreamConfig config, List<SliceInput> inputs) {
+    private static Chunk encodeChunk(
+            ByteBufAllocator allocator, String objectKey, StreamConfig config, List<SliceInput> inputs) {
         EncodedChunk encoded = ChunkWriter.writeChunk(allocator, objectKey, config, inputs);
         Iterator<Slice> encodedSlices = encoded.slices().iterator();
         List<SegmentSlice> slices = new ArrayList<>();
