@@ -273,7 +273,11 @@
             <dependency>
                 <groupId>com.github.luben</groupId>
                 <artifactId>zstd-jni</artifactId>
-                <version>1.6.0-1</version>
+                <!--
+                  On Java 22 and later, 1.6 compresses arrays in critical foreign calls. Those delay every safepoint until they
+                  return, and leave the vector registers dirty, which slows zstd on Intel processors. See journal/zstd-binding.md.
+                -->
+                <version>1.5.7-9</version>
             </dependency>
             <dependency>
                 <groupId>it.unimi.dsi</groupId>
