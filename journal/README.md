@@ -6,6 +6,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 
 ## Append path
 
+- [Where the time goes at full size](where-time-goes.md)
 - [Roofline of one event](roofline.md)
 - [Ingest CPU](ingest-cpu.md)
 - [Adaptive against fixed batching](batching.md)

@@ -1,8 +1,42 @@
 # Where the time goes
 
-The main job at full size is 2,000,000 telemetry events/s.
+The main job at full size is 2,000,000 telemetry events/s. Appends are single requests, so each phase has its median and its slowest 1%.
+Running time and run-queue time are the kernel's, from `/proc/PID/task/*/schedstat`; machine time is from `/proc/stat`, `/proc/diskstats` and `/proc/net/dev`.
 
 ## The question for separate machines
 
 One 32-core machine is CPU-bound at 1,200,000 events/s, so it cannot run the job at full size, and it has no network. On the 24 servers that the target allows,
 is an append's time spent computing, sending, on disk or waiting, and are the slowest appends those of a few machines or of all?
+
+## Before the redesign, at `dbdaa9ed`
+
+| | One machine: 32 cores, three nodes, the generator | 24 servers and 16 generators with 8 cores each |
+| --- | --- | --- |
+| Run | `bench ingest`, 20 s after 20 s, three runs | `bench fleet`, 60 s after 70 s, 300 ms object writes, one run |
+| Events/s, of 2,000,000 | 1,186,000; 1,143,000; 1,309,000 | All |
+| Append, median and p99 | 11 to 16 s; 22 to 26 s | 24 ms; 614 ms |
+| **The limit** | 2,000,000/s need 14 of 32 cores; 0.7 ms | 4.3 ms; about 10 ms |
+| `client_queue`, median and p99 in ms | 81; 4,325 | 8.1; 46 |
+| `container` | 8.8; 54 | 3.2; 15 |
+| `replica` | 4.4; 38 | 5.0; 27 |
+| `sync` | 5.2; 16 | 1.8; 11 |
+| `result` | 42; 444 | 7.6; 137 |
+| Generators' own p99: half, 90%, the last | | 67; 287; 1,475 ms |
+| Computing | 25.3 cores in user code | Median server: 1.4 of 8 cores in the node. The busiest: 2.3 |
+| Sending | 2.8 cores in the kernel, disk calls included; 1,500 MB/s | 1.5 cores in the network's tunnel; 116 MB/s out in 18,700 packets/s, and 82 MB/s in |
+| On disk | Busy 57% of the time: 1,010 MB/s, 0.22 ms a write | Busy 56% of the time: 81 MB/s, 0.24 ms a write |
+| Waiting | 3.7 cores idle; 33 threads ready to run and without a core | 4.3 cores idle, and 0.4 stolen by the host. Appends wait for our timers and for the network |
+| Why the last were last | All were late: more work than cores | Slower machines. The three last generators lost 4.2, 1.5 and 1.4 cores to steal, and their own lag had a p99 of 1,352, 198 and 60 ms |
+
+The one-machine rows below the limit are of the first run, which had no steal. `a72a80b2`, alternating with these runs, passed 1,104,000, 1,219,000 and 1,301,000 events/s.
+
+**How the limits were counted.** On one machine, an event needs 3 µs to be generated and verified, which is not the product. The fastest known codec needs 1.2 µs to encode
+it and 0.6 to decode it, for the reader and again for tiering. Compressing a row takes 1 µs, and the [passes over its packed bytes](roofline.md) 0.6. That is 7 µs, an estimate from parts.
+Its latency is two synced writes of 0.22 ms and four loopback messages of 0.05 ms. On separate machines, it is two round trips and two synced writes. With the nodes stopped
+and no other traffic, a one-byte TCP round trip had a median of 1.9 ms and a p99 of 7.0 ms on the median generator. The p99 limit takes one trip at each.
+
+**What follows.** One machine is busy, so each event must cost less: it takes 22 µs, and latency needs spare cores, so about 11 are allowed. In cores, the generator's threads took 7.8 (with
+packing), the writers' loops 2.2, the readers 3.9 and the generator's collector 1.1. In the nodes, tiering took 3.5, containers 3.5, unpacking 2.1, the journal 1.0, the compiler 0.7 and uploads 0.6.
+
+Separate machines mostly wait, so their coordination must change. A third of the median is the writer's own batch delay. The two stages that cross the network take three to four times a bare round trip,
+because a server sends nearly the 120 MB/s at which its tunnel saturates. Even the best generator had a p99 of 61 ms, so repeating the slowest machines' work would not reach 20 ms.
