@@ -1,45 +1,69 @@
 package io.tierstream.protocol.codec;
 
 import com.github.luben.zstd.Zstd;
+import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.template.TemplateTrainer;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A dictionary for {@link PackedValue}s, and the fraction of their length to which it shrank values that it had not seen. */
-public record TrainedDictionary(Bytes content, double fraction) {
-    /** A smaller change of the fraction can be the noise of a sample. */
+/**
+ * A dictionary for {@link PackedValue}s.
+ *
+ * @param cost the fraction of their length to which it shrank values that it had not seen, with a discount for template frames
+ * @param sampleCount the size of the last sample for which alternatives were trained
+ */
+public record TrainedDictionary(Bytes content, double cost, int sampleCount) {
+    /** A smaller rise of the cost can be the noise of a sample. */
     private static final double SIGNIFICANT_FACTOR = 1.15;
 
+    /** The gain on the same values that is worth a change of dictionary in every writer, container and reader. */
+    private static final double MIN_GAIN_FACTOR = 1.05;
+
+    /** A template frame takes about a third of zstd's time, which is worth 12% more bytes. */
+    private static final double TEMPLATE_BYTE_COST = 1 / 1.12;
+
     /** Twice this size shrinks 1 KB events by only a few percent more, and every log entry holds a copy. */
-    private static final int CONTENT_BYTES = 2 << 10;
+    private static final int ZSTD_CONTENT_BYTES = 2 << 10;
 
-    /** Templates take about a quarter of zstd's time, so they are chosen unless their values are this much longer. */
-    private static final double MAX_TEMPLATES_FACTOR = 1.1;
+    /** More samples make zstd's training slower, and its dictionary no better. */
+    private static final int MAX_ZSTD_SAMPLE_COUNT = 64;
 
-    /** One sample in this many judges the dictionary, instead of training it. */
-    private static final int TEST_SAMPLE_DIVISOR = 8;
+    /** One sample in this many judges the dictionaries, instead of training them. */
+    private static final int TEST_SAMPLE_DIVISOR = 4;
 
     /**
-     * Returns the dictionary that suits {@code samples}: {@code current} or a new one, or null if none is useful. Training
-     * takes about 10 ms.
+     * Returns the dictionary that suits {@code samples}: {@code current} or a new one, or null if none is useful. It trains, which
+     * takes some 30 ms, only if the payload has changed or there are twice as many samples as before.
      */
     public static @Nullable TrainedDictionary chooseDictionary(
             @Nullable TrainedDictionary current, List<byte[]> samples) {
-        double currentFraction = current == null ? 1 : measureFraction(current.content, samples);
-        if (current != null && currentFraction <= current.fraction * SIGNIFICANT_FACTOR) {
+        if (current != null
+                && samples.size() < 2 * current.sampleCount
+                && measureCost(current.content, samples) <= current.cost * SIGNIFICANT_FACTOR) {
             return current;
         }
-        TrainedDictionary trained = isCompressible(samples) ? trainDictionary(samples) : null;
-        if (trained != null
-                && trained.fraction
-                        <= Math.min(PackedValue.MAX_USEFUL_FRACTION, currentFraction / SIGNIFICANT_FACTOR)) {
-            return trained;
+        if (!isCompressible(samples)) {
+            return null;
         }
-        return current == null || currentFraction > PackedValue.MAX_USEFUL_FRACTION
-                ? null
-                : new TrainedDictionary(current.content, currentFraction);
+        List<byte[]> tests = samples.subList(0, samples.size() / TEST_SAMPLE_DIVISOR);
+        TrainedDictionary best = null;
+        double requiredCost = PackedValue.MAX_USEFUL_FRACTION;
+        if (current != null) {
+            double cost = measureCost(current.content, tests);
+            best = cost <= requiredCost ? new TrainedDictionary(current.content, cost, samples.size()) : null;
+            requiredCost = Math.min(requiredCost, cost / MIN_GAIN_FACTOR);
+        }
+        for (Bytes content : trainCandidates(samples.subList(tests.size(), samples.size()))) {
+            double cost = measureCost(content, tests);
+            if (cost <= requiredCost) {
+                best = new TrainedDictionary(content, cost, samples.size());
+                requiredCost = cost;
+            }
+        }
+        return best;
     }
 
     private static boolean isCompressible(List<byte[]> samples) {
@@ -49,31 +73,30 @@ public record TrainedDictionary(Bytes content, double fraction) {
                 <= joined.size() * PackedValue.MAX_USEFUL_FRACTION;
     }
 
-    private static @Nullable TrainedDictionary trainDictionary(List<byte[]> samples) {
-        List<byte[]> tests = samples.subList(0, samples.size() / TEST_SAMPLE_DIVISOR);
-        List<byte[]> examples = samples.subList(tests.size(), samples.size());
-        TrainedDictionary zstd = judgeContent(trainZstd(examples), tests);
-        TrainedDictionary templates =
-                judgeContent(TemplateTrainer.trainTemplates(examples, PackedValue.MAX_DICTIONARY_BYTES), tests);
-        return templates != null && (zstd == null || templates.fraction <= zstd.fraction * MAX_TEMPLATES_FACTOR)
-                ? templates
-                : zstd;
+    private static List<Bytes> trainCandidates(List<byte[]> samples) {
+        List<Bytes> candidates = new ArrayList<>();
+        byte[] buffer = new byte[ZSTD_CONTENT_BYTES];
+        byte[][] zstdSamples = samples.stream().limit(MAX_ZSTD_SAMPLE_COUNT).toArray(byte[][]::new);
+        long length = Zstd.trainFromBuffer(zstdSamples, buffer, false, PackedValue.LEVEL);
+        if (!Zstd.isError(length)) {
+            candidates.add(Bytes.copyOf(buffer, (int) length));
+        }
+        Bytes templates = TemplateTrainer.trainTemplates(samples, PackedValue.MAX_DICTIONARY_BYTES);
+        if (templates != null) {
+            candidates.add(templates);
+        }
+        return candidates;
     }
 
-    private static @Nullable Bytes trainZstd(List<byte[]> samples) {
-        byte[] buffer = new byte[CONTENT_BYTES];
-        long length = Zstd.trainFromBuffer(samples.toArray(byte[][]::new), buffer, false, PackedValue.LEVEL);
-        return Zstd.isError(length) ? null : Bytes.copyOf(buffer, (int) length);
-    }
-
-    private static @Nullable TrainedDictionary judgeContent(@Nullable Bytes content, List<byte[]> tests) {
-        return content == null ? null : new TrainedDictionary(content, measureFraction(content, tests));
-    }
-
-    private static double measureFraction(Bytes content, List<byte[]> samples) {
-        return (double) samples.stream()
-                        .mapToInt(sample -> PackedValue.packValue(content, sample).length)
-                        .sum()
-                / samples.stream().mapToInt(sample -> sample.length).sum();
+    private static double measureCost(Bytes content, List<byte[]> samples) {
+        double packedCost = 0;
+        long plainBytes = 0;
+        for (byte[] sample : samples) {
+            byte[] packed = PackedValue.packValue(content, sample);
+            boolean templateFrame = PackedValue.isTemplateFrame(Unpooled.wrappedBuffer(packed), 0);
+            packedCost += packed.length * (templateFrame ? TEMPLATE_BYTE_COST : 1);
+            plainBytes += sample.length;
+        }
+        return packedCost / plainBytes;
     }
 }

@@ -12,6 +12,9 @@ final class PathStatistics {
     /** Each field is a step, so text with more runs of digits is faster as one field. */
     private static final int MAX_FIELD_COUNT = 8;
 
+    /** A string with more digits is a time or a counter, which is constant only within a sample. */
+    private static final int MAX_CONSTANT_DIGIT_COUNT = 9;
+
     private final Map<String, Integer> contentCounts = new HashMap<>();
     private final Map<FieldPattern, Integer> patternCounts = new HashMap<>();
     private int stringCount;
@@ -25,7 +28,8 @@ final class PathStatistics {
 
     /** Returns whether {@code content} is frequent enough to be a constant. */
     boolean isFrequent(String content) {
-        return contentCounts.getOrDefault(content, 0) >= Math.max(MIN_COUNT, stringCount / 24);
+        return contentCounts.getOrDefault(content, 0) >= Math.max(MIN_COUNT, stringCount / 24)
+                && content.chars().filter(Character::isDigit).count() <= MAX_CONSTANT_DIGIT_COUNT;
     }
 
     /** Returns the more frequent of the two patterns of {@code content}, or null if both are rare. */

@@ -28,7 +28,17 @@ import org.jspecify.annotations.Nullable;
 final class DictionaryTrainer {
     private static final int MAX_SCOPE_COUNT = 16;
     private static final int MIN_SAMPLE_COUNT = 16;
-    private static final int MAX_SAMPLE_COUNT = 64;
+    private static final int MAX_SAMPLE_COUNT = 256;
+
+    /** A stream without a dictionary gets one from this many samples, and a better one at the next check. */
+    private static final int FIRST_SAMPLE_COUNT = 64;
+
+    /** Ends a sample of long values early, once it has {@link #MIN_SAMPLE_COUNT}. */
+    private static final int MAX_SAMPLE_BYTES = 512 << 10;
+
+    /** A backlog has few, long batches. More values of one would make a sample of few keys. */
+    private static final int MAX_SAMPLES_PER_BATCH = 4;
+
     private static final long MIN_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MAX_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(16);
 
@@ -51,6 +61,7 @@ final class DictionaryTrainer {
     static final class Scope {
         private final long streamId;
         private List<byte[]> samples = new ArrayList<>();
+        private int sampleBytes;
         private @Nullable TrainedDictionary dictionary;
         private long dictionaryTimeMicros;
         private long bytesSinceCheck;
@@ -70,7 +81,7 @@ final class DictionaryTrainer {
         this.context = context;
         this.workers = workers;
         int entryBytes = context.config().entryBytes();
-        this.sampleCount = Math.clamp(entryBytes >> 13, MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT);
+        this.sampleCount = Math.clamp(entryBytes >> 11, MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT);
         this.minWriterBytes = entryBytes / 32;
         this.minBytesPerCheck = entryBytes;
     }
@@ -101,7 +112,11 @@ final class DictionaryTrainer {
         scope.lastAppendNanos = nowNanos;
         scope.bytesSinceCheck += batchBytes;
         if (nowNanos - scope.nextCheckNanos >= 0 && scope.bytesSinceCheck >= minBytesPerCheck && !scope.checking) {
-            addSample(scope, copyValue(batches, recordsIndex, dictionary));
+            int recordIndex = recordsIndex;
+            for (int count = 0; count < MAX_SAMPLES_PER_BATCH && recordIndex < endIndex && !scope.checking; count++) {
+                addSample(scope, copyValue(batches, recordIndex, dictionary));
+                recordIndex += EventRecord.getLength(batches, recordIndex);
+            }
         }
         if (session.offerTimeMicros < scope.dictionaryTimeMicros && scope.dictionary != null) {
             session.offerTimeMicros = scope.dictionaryTimeMicros;
@@ -150,10 +165,13 @@ final class DictionaryTrainer {
             return;
         }
         scope.samples.add(value);
-        if (scope.samples.size() == sampleCount) {
+        scope.sampleBytes += value.length;
+        int requiredCount = scope.dictionary == null ? Math.min(sampleCount, FIRST_SAMPLE_COUNT) : sampleCount;
+        if (scope.samples.size() >= (scope.sampleBytes < MAX_SAMPLE_BYTES ? requiredCount : MIN_SAMPLE_COUNT)) {
             List<byte[]> samples = scope.samples;
             TrainedDictionary current = scope.dictionary;
             scope.samples = new ArrayList<>();
+            scope.sampleBytes = 0;
             scope.checking = true;
             workers.execute(() -> {
                 TrainedDictionary chosen = TrainedDictionary.chooseDictionary(current, samples);
