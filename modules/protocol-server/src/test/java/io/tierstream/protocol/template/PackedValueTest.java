@@ -83,7 +83,8 @@ class PackedValueTest {
     @Test
     void padsAConstantValueToTheExpansionLimit() {
         String text = "{\"%s\":1,\"%s\":2}".formatted("a".repeat(200), "b".repeat(200));
-        Bytes dictionary = TemplateTrainer.trainTemplates(createSamples(8, () -> text), PackedValue.MAX_DICTIONARY_BYTES);
+        Bytes dictionary =
+                TemplateTrainer.trainTemplates(createSamples(8, () -> text), PackedValue.MAX_DICTIONARY_BYTES);
 
         byte[] packed = PackedValue.packValue(dictionary, text.getBytes(UTF_8));
 
