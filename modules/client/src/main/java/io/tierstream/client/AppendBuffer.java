@@ -1,7 +1,8 @@
 package io.tierstream.client;
 
 import io.tierstream.client.cluster.Failures;
-import io.tierstream.client.writer.PendingEvent;
+import io.tierstream.client.writer.EncodedEvent;
+import io.tierstream.client.writer.EventIntake;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The thread-safe, bounded entrance to a {@link StreamWriter}. Callers assign sequences and add their events under one
- * lock; the event loop takes the whole list at once. An event occupies the buffer until it is acknowledged.
+ * lock; the event loop takes them all at once from the {@link EventIntake}. An event occupies the buffer until it is acknowledged.
  *
  * <p>While requests are paced, the loop takes the list just before each round of requests. That needs no wake-up by a caller,
  * and the events are still in the CPU cache when they are sent.
@@ -25,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class AppendBuffer {
     /** This many bytes may fill a request, so they do not wait for a round. */
     private static final int MAX_DELAYED_BYTES = 256 << 10;
-
-    private static final int MAX_INITIAL_LIST_CAPACITY = 256;
 
     private final StreamWriter writer;
     private final DrainScheduler scheduler;
@@ -41,17 +40,12 @@ final class AppendBuffer {
     private boolean pacedDrainScheduled;
 
     // Guarded by the lock.
-    private List<PendingEvent> events = new ArrayList<>();
-    private long undrainedBytes;
-    private long undrainedStartNanos;
+    private final EventIntake intake;
     private boolean drainExpected;
-    private long lastSequence = -1;
 
     /** A caller's sequence that found no space. A later one would make the stores take its resend for a duplicate. */
     private long refusedSequence = Long.MAX_VALUE;
 
-    private long acceptedBytes;
-    private long observedReleasedBytes;
     private @Nullable TierstreamException rejection;
 
     /**
@@ -61,10 +55,11 @@ final class AppendBuffer {
      */
     AppendBuffer(StreamWriter writer, DrainScheduler scheduler, WriterOptions options, BooleanSupplier mayBlock) {
         this.writer = writer;
+        this.intake = writer.getIntake();
         this.scheduler = scheduler;
         this.options = options;
         this.mayBlock = mayBlock;
-        writer.setReleaseListener(this::signalWaiters);
+        writer.setReleaseListener(this::onSpaceReleased);
         writer.getTermination().thenAccept(error -> {
             rejectAppends(error);
             drainEvents(); // Fails the events that the writer has not seen, even if the loop is stopping.
@@ -76,7 +71,7 @@ final class AppendBuffer {
      *
      * @param callerSequence ignored unless the writer has caller sequences
      */
-    void append(long callerSequence, PendingEvent event) {
+    void append(long callerSequence, EncodedEvent event, AppendCallback callback, long context) {
         lock.lock();
         try {
             if (callerSequence > refusedSequence) {
@@ -85,27 +80,30 @@ final class AppendBuffer {
                         "sequence=%d skipped sequence=%d, which had no space, so this writer accepts no more events; resend from sequence=%d with a new writer"
                                 .formatted(callerSequence, refusedSequence, refusedSequence)));
             }
-            if (!hasSpace(event.getBufferBytes())) {
-                awaitSpaceForSequence(callerSequence, event.getBufferBytes());
+            if (!intake.hasSpace(event)) {
+                awaitSpaceForSequence(callerSequence, event);
             }
             if (rejection != null) {
                 throw Failures.copyError(rejection);
             }
-            long sequence = options.callerSequences() ? callerSequence : lastSequence + 1;
-            event.assignSequence(sequence, lastSequence);
-            lastSequence = sequence;
+            long sequence = options.callerSequences() ? callerSequence : intake.getLastSequence() + 1;
+            boolean wasSmall = intake.getListBytes() < MAX_DELAYED_BYTES;
+            intake.addEvent(sequence, event, callback, context);
             refusedSequence = sequence == refusedSequence ? Long.MAX_VALUE : refusedSequence;
-            acceptedBytes += event.getBufferBytes();
-            if (events.isEmpty()) {
-                undrainedStartNanos = writer.getNanos();
-            }
-            events.add(event);
-            boolean wasSmall = undrainedBytes < MAX_DELAYED_BYTES;
-            undrainedBytes += event.getBufferBytes();
-            if (!drainExpected || (wasSmall && undrainedBytes >= MAX_DELAYED_BYTES)) {
+            if (!drainExpected || (wasSmall && intake.getListBytes() >= MAX_DELAYED_BYTES)) {
                 drainExpected = true;
                 scheduler.scheduleDrain(this);
             }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Returns whether {@link #append} would not wait for space now. */
+    boolean hasSpace(EncodedEvent event) {
+        lock.lock();
+        try {
+            return rejection != null || intake.hasSpace(event);
         } finally {
             lock.unlock();
         }
@@ -126,23 +124,19 @@ final class AppendBuffer {
 
     /** Passes the accepted events to the writer, and returns their number. Called on the loop. */
     int drainEvents() {
-        List<PendingEvent> drained;
-        long startNanos;
+        EventIntake.EventList events;
         lock.lock();
         try {
-            drained = events;
-            startNanos = undrainedStartNanos;
-            events = new ArrayList<>(Math.min(2 * drained.size(), MAX_INITIAL_LIST_CAPACITY));
-            undrainedBytes = 0;
-            if (!pacedDrainScheduled && drained.size() > 1) {
+            events = intake.takeEvents();
+            if (!pacedDrainScheduled && events.getEventCount() > 1) {
                 pacedDrainScheduled = writer.tryScheduleBeforeRequests(pacedDrainTask);
             }
             drainExpected = pacedDrainScheduled;
         } finally {
             lock.unlock();
         }
-        writer.appendAll(drained, startNanos);
-        return drained.size();
+        writer.appendAll(events);
+        return events.getEventCount();
     }
 
     private void drainBeforeRequests() {
@@ -150,41 +144,32 @@ final class AppendBuffer {
         drainEvents();
     }
 
-    /** Reads the counter that the loop writes only when the last observed value does not suffice. */
-    private boolean hasSpace(int eventBytes) {
-        if (acceptedBytes - observedReleasedBytes + eventBytes <= options.bufferBytes()) {
-            return true;
-        }
-        observedReleasedBytes = writer.getReleasedBytes();
-        long bufferedBytes = acceptedBytes - observedReleasedBytes;
-        return bufferedBytes == 0 || bufferedBytes + eventBytes <= options.bufferBytes();
-    }
-
-    private void awaitSpaceForSequence(long callerSequence, int eventBytes) {
+    private void awaitSpaceForSequence(long callerSequence, EncodedEvent event) {
         try {
-            awaitSpace(eventBytes);
+            awaitSpace(event);
         } catch (TierstreamException exception) {
-            if (options.callerSequences() && callerSequence > lastSequence) {
+            if (options.callerSequences() && callerSequence > intake.getLastSequence()) {
                 refusedSequence = Math.min(refusedSequence, callerSequence);
             }
             throw exception;
         }
     }
 
-    private void awaitSpace(int eventBytes) {
+    private void awaitSpace(EncodedEvent event) {
         long timeoutNanos = mayBlock.getAsBoolean() ? options.bufferTimeout().toNanos() : 0;
         long remainingNanos = timeoutNanos;
         waiterCount.incrementAndGet();
         try {
-            while (rejection == null && !hasSpace(eventBytes)) {
+            while (rejection == null && !intake.hasSpace(event)) {
                 if (remainingNanos <= 0) {
                     throw new TierstreamException(
                             ErrorCode.THROTTLED,
-                            "the writer's buffer of bufferBytes=%d had no space for eventBytes=%d within %d ms"
+                            "the writer's buffer of bufferBytes=%d had no space for eventBytes=%d within %d ms; %s"
                                     .formatted(
                                             options.bufferBytes(),
-                                            eventBytes,
-                                            TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
+                                            event.getBufferBytes(),
+                                            TimeUnit.NANOSECONDS.toMillis(timeoutNanos),
+                                            intake.describeLimit(event)));
                 }
                 remainingNanos = spaceReleased.awaitNanos(remainingNanos);
             }
@@ -195,11 +180,12 @@ final class AppendBuffer {
         }
     }
 
-    private void signalWaiters() {
+    private void onSpaceReleased() {
         VarHandle.fullFence(); // A thread that starts to wait after this read sees the released bytes.
-        if (waiterCount.get() > 0) {
+        if (waiterCount.get() > 0 || writer.isIdle()) {
             lock.lock();
             try {
+                intake.releaseIdleSlabs();
                 spaceReleased.signalAll();
             } finally {
                 lock.unlock();

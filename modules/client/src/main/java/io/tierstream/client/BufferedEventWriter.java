@@ -1,6 +1,7 @@
 package io.tierstream.client;
 
-import io.tierstream.client.writer.PendingEvent;
+import io.tierstream.client.writer.EncodedEvent;
+import io.tierstream.client.writer.EventIntake;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.protocol.event.Header;
 import io.tierstream.protocol.model.ErrorCode;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class BufferedEventWriter implements EventWriter {
     private final ClientLoop loop;
     private final StreamWriter writer;
+    private final EventIntake intake;
     private final AppendBuffer buffer;
     private final boolean callerSequences;
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -21,6 +23,7 @@ final class BufferedEventWriter implements EventWriter {
     private BufferedEventWriter(ClientLoop loop, StreamWriter writer, WriterOptions options) {
         this.loop = loop;
         this.writer = writer;
+        this.intake = writer.getIntake();
         this.buffer = loop.createAppendBuffer(writer, options);
         this.callerSequences = options.callerSequences();
     }
@@ -42,8 +45,7 @@ final class BufferedEventWriter implements EventWriter {
             List<Header> headers,
             AppendCallback callback,
             long context) {
-        appendEvent(
-                writer.getPacker().encodeEvent(key, value, EventTimes.toMicros(eventTime), headers, callback, context));
+        appendEvent( intake.encodeEvent(key, value, EventTimes.toMicros(eventTime), headers), callback, context);
     }
 
     @Override
@@ -54,8 +56,7 @@ final class BufferedEventWriter implements EventWriter {
             List<Header> headers,
             AppendCallback callback,
             long context) {
-        appendEvent(writer.getPacker()
-                .encodeEvent(key, value, EventTimes.checkMicros(eventTimeMicros), headers, callback, context));
+        appendEvent( intake.encodeEvent(key, value, EventTimes.checkMicros(eventTimeMicros), headers), callback, context);
     }
 
     @Override
@@ -68,8 +69,7 @@ final class BufferedEventWriter implements EventWriter {
             AppendCallback callback,
             long context) {
         appendSequencedEvent(
-                sequence,
-                writer.getPacker().encodeEvent(key, value, EventTimes.toMicros(eventTime), headers, callback, context));
+                sequence, intake.encodeEvent(key, value, EventTimes.toMicros(eventTime), headers), callback, context);
     }
 
     @Override
@@ -82,23 +82,26 @@ final class BufferedEventWriter implements EventWriter {
             AppendCallback callback,
             long context) {
         appendSequencedEvent(
-                sequence,
-                writer.getPacker()
-                        .encodeEvent(key, value, EventTimes.checkMicros(eventTimeMicros), headers, callback, context));
+                sequence, intake.encodeEvent(key, value, EventTimes.checkMicros(eventTimeMicros), headers), callback, context);
     }
 
-    private void appendEvent(PendingEvent event) {
+    private void appendEvent(EncodedEvent event, AppendCallback callback, long context) {
         if (callerSequences) {
             throw OptionChecks.createError("a writer with callerSequences=true needs appendWithSequence");
         }
-        buffer.append(0, event);
+        buffer.append(0, event, callback, context);
     }
 
-    private void appendSequencedEvent(long sequence, PendingEvent event) {
+    private void appendSequencedEvent(long sequence, EncodedEvent event, AppendCallback callback, long context) {
         if (!callerSequences) {
             throw OptionChecks.createError("appendWithSequence needs a writer with callerSequences=true");
         }
-        buffer.append(sequence, event);
+        buffer.append(sequence, event, callback, context);
+    }
+
+    @Override
+    public boolean hasSpace(byte @Nullable [] key, byte @Nullable [] value) {
+        return buffer.hasSpace(intake.encodeEvent(key, value, NO_EVENT_TIME, List.of()));
     }
 
     @Override

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * a call returns.
  *
  * <p>An append that <b>throws</b> was not accepted and stores nothing: {@code EVENT_TOO_LARGE}, {@code INVALID_ARGUMENT},
- * or {@code THROTTLED} when the buffer stayed full for {@link WriterOptions#bufferTimeout} (at once on a client thread).
+ * or {@code THROTTLED} when the buffer had no {@linkplain #hasSpace space} for the key during {@link WriterOptions#bufferTimeout} (at once on a client thread).
  * The writer remains usable; with caller sequences, its next append must repeat the sequence that found no space.
  *
  * <p>An accepted event is retried until it is durable. After {@link WriterOptions#deliveryTimeout} or a permanent refusal
@@ -112,6 +112,12 @@ public interface EventWriter extends AutoCloseable {
             List<Header> headers,
             AppendCallback callback,
             long context);
+
+    /**
+     * Returns whether an append of this key and value would not wait now. The keys of a slow container run out of space before the
+     * others, so a thread that serves many keys can set theirs aside and continue. The answer is only a hint if other threads append.
+     */
+    boolean hasSpace(byte @Nullable [] key, byte @Nullable [] value);
 
     /** Blocks until every event accepted before this call is durable and its callback has run, or throws the failure. */
     void flush();

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     that it stores, so the id is no lock on the stream.
  * @param callerSequences whether events are appended with {@code appendWithSequence}, which needs a {@code writerId}
  * @param bufferBytes the limit on unacknowledged events. An empty buffer admits one event of any valid size.
+ *     If the stream is on several containers, one of them can fill at most about 85% of it.
  * @param bufferTimeout how long an append waits for buffer space before it fails with {@code THROTTLED}
  * @param deliveryTimeout how long a segment's pending events may make no progress before the writer fails with {@code TIMEOUT}.
  *     Waiting for a quota, or for earlier events to cross a slow link, is progress.

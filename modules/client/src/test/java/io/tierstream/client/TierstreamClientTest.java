@@ -193,6 +193,35 @@ class TierstreamClientTest {
     }
 
     @Test
+    void leavesSpaceForOtherContainersAndNamesTheRangeOfAStalledOne() {
+        changeCluster(() -> {
+            cluster.addContainer(0);
+            cluster.activateSegments(cluster.sealSegments(List.of(segment), "m"));
+            cluster.silentContainerIds.add(1);
+        });
+        WriterOptions options = WriterOptions.DEFAULT.withBufferBytes(1 << 20).withBufferTimeout(Duration.ZERO);
+        byte[] stalledKey = {'a'};
+        int stalledCount = 0;
+        try (EventWriter writer = client.createWriter(STREAM, options)) {
+            for (; writer.hasSpace(stalledKey, VALUE); stalledCount++) {
+                writer.append(stalledKey, VALUE);
+            }
+            assertThat(stalledCount).isBetween(800, 840);
+            assertFailure(ErrorCode.THROTTLED, "of containerId=1", () -> writer.append(stalledKey, VALUE));
+
+            for (int round = 0; round < 30; round++) {
+                CompletableFuture.allOf(IntStream.range(0, 100)
+                                .mapToObj(index -> writer.append("z", VALUE))
+                                .toArray(CompletableFuture<?>[]::new))
+                        .join();
+            }
+            changeCluster(cluster.silentContainerIds::clear);
+        }
+
+        assertThat(readAll()).hasSize(stalledCount + 3000);
+    }
+
+    @Test
     void acceptsNoSequenceBeyondOneThatFoundNoSpace() {
         WriterOptions options = WriterOptions.DEFAULT
                 .withCallerSequences("gateway")

@@ -137,14 +137,9 @@ class FailoverResendTest {
         ByteBuffer.wrap(value).putLong(appendedCount);
         writer.append(
                 appendedCount++,
-                writer.getPacker()
-                        .encodeEvent(
-                                new byte[1],
-                                value,
-                                EventRecord.NO_EVENT_TIME,
-                                List.of(),
-                                (_, error) -> acknowledgedCount += error == null ? 1 : 0,
-                                0));
+                writer.getIntake().encodeEvent(new byte[1], value, EventRecord.NO_EVENT_TIME, List.of()),
+                (_, error) -> acknowledgedCount += error == null ? 1 : 0,
+                0);
     }
 
     private void assertCaughtUpWithoutProbation() {

@@ -28,10 +28,14 @@ public final class SegmentMap {
     /** The {@link KeyPrefix} words of each start. */
     private final long[] startWords;
 
+    private final boolean severalContainers;
+
     private SegmentMap(Bytes[] starts, SegmentInfo[] segments, long[] startWords) {
         this.startWords = startWords;
         this.starts = starts;
         this.segments = segments;
+        this.severalContainers =
+                Arrays.stream(segments).anyMatch(segment -> segment.containerId() != segments[0].containerId());
     }
 
     /** Creates the map of {@code layout}, whose segments cover the key space without overlap. */
@@ -51,6 +55,10 @@ public final class SegmentMap {
 
     public int getIntervalCount() {
         return segments.length;
+    }
+
+    public boolean hasSeveralContainers() {
+        return severalContainers;
     }
 
     public SegmentInfo getSegment(int intervalIndex) {

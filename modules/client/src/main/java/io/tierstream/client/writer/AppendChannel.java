@@ -71,10 +71,18 @@ final class AppendChannel implements OwnerConnection.Listener {
     private final Runnable pacedSendTask = this::sendPacedRequests;
     private final Deque<SegmentQueue> sendOrder = new ArrayDeque<>(4);
     private final List<SegmentQueue> selectedQueues = new ArrayList<>();
-    private final Deque<SentRequest> sentRequests = new ArrayDeque<>(MAX_REQUESTS_IN_FLIGHT);
+
+    /** Queues whose next batch needs another dictionary than the selected ones of their writer. */
+    private final Deque<SegmentQueue> deferredQueues = new ArrayDeque<>(0);
+
+    private final Deque<SentRequest> sentRequests = new ArrayDeque<>(2);
 
     private final BitSet openHandles = new BitSet();
     private final IntObjectMap<Bytes> dictionariesByHandle = new IntObjectHashMap<>(2);
+
+    /** The handles whose dictionary the selected batches use. */
+    private final BitSet pinnedHandles = new BitSet();
+
     private final AdaptiveCompressor compressor = new AdaptiveCompressor();
     private final Map<Long, Set<SegmentQueue>> queuesAwaitingReady = new HashMap<>();
     /** Queues whose segment was announced as ready while a batch, which may have been refused before, was in flight. */
@@ -322,7 +330,8 @@ final class AppendChannel implements OwnerConnection.Listener {
 
     private void sendDueRequests() {
         while (isRequestDue() && canSend()) {
-            int requestBytes = selectBatches(probing ? SegmentQueue.PROBE_BYTES : sizer.getMaxBytes());
+            int requestBytes =
+                    selectBatches(probing ? SegmentQueue.PROBE_BYTES : sizer.getMaxBytes());
             if (requestBytes > 0) {
                 sendSelectedBatches(requestBytes, loop.getNanos());
             }
@@ -348,23 +357,35 @@ final class AppendChannel implements OwnerConnection.Listener {
                 if (requestBytes > 0 && requestBytes + batchBytes > maxBytes) {
                     break;
                 }
-                requestBytes += batchBytes;
-                selectedQueues.add(queue);
+                if (tryPrepareHandle(queue)) {
+                    requestBytes += batchBytes;
+                    selectedQueues.add(queue);
+                } else {
+                    deferredQueues.add(queue);
+                }
             } else {
                 queue.scheduled = false;
             }
             sendOrder.remove();
         }
+        pinnedHandles.clear();
+        while (!deferredQueues.isEmpty()) {
+            sendOrder.addFirst(deferredQueues.removeLast());
+        }
         return requestBytes;
     }
 
     private void sendSelectedBatches(int requestBytes, long nowNanos) {
-        ByteBuf batches = loop.getAllocator().ioBuffer(requestBytes, requestBytes);
+        int length = 0;
+        for (SegmentQueue queue : selectedQueues) {
+            length += queue.getSelectedBytes();
+        }
+        ByteBuf batches = loop.getAllocator().ioBuffer(length, length);
         int requestEventCount = 0;
         long maxAgeNanos = 0;
         for (SegmentQueue queue : selectedQueues) {
             maxAgeNanos = Math.max(maxAgeNanos, nowNanos - queue.getUnsentStartNanos());
-            int eventCount = queue.writeBatch(batches, prepareHandle(queue.getWriter()), nowNanos);
+            int eventCount = queue.writeBatch(batches, nowNanos);
             sentBatches.addBatch(queue, eventCount);
             requestEventCount += eventCount;
             queue.scheduled = queue.hasSendableEvents();
@@ -376,7 +397,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         sentRequests.add(new SentRequest(
                 sentBatches.getEndNumber(), requestEventCount, requestBytes, nowNanos - maxAgeNanos, nowNanos));
         pacer.recordRequest(requestEventCount);
-        boolean packed = batches.readableBytes() < requestBytes;
+        boolean packed = length < requestBytes;
         ByteBuf compressed = packed ? null : compressor.tryCompressIfIdle(loop::getCpuPercent, batches);
         if (compressed == null) {
             connection.send(new Append(batches));
@@ -386,20 +407,31 @@ final class AppendChannel implements OwnerConnection.Listener {
         }
     }
 
-    /** Opens the writer's handle and sets its dictionary, unless this connection has them. Returns that dictionary. */
+    /**
+     * Opens the handle of the queue's writer and sets the dictionary of its next batch, unless this connection has them. Returns false
+     * if the request already uses another dictionary for that handle. A backlog is so sent as it was packed.
+     */
     @SuppressWarnings("ReferenceEquality") // Each offer is a new instance.
-    private @Nullable Bytes prepareHandle(StreamWriter writer) {
+    private boolean tryPrepareHandle(SegmentQueue queue) {
+        StreamWriter writer = queue.getWriter();
         int handle = writer.getHandle();
         if (!openHandles.get(handle)) {
             openHandles.set(handle);
             connection.send(new OpenWriter(handle, writer.getSession(), writer.isSelfThrottled()));
         }
-        Bytes dictionary = writer.getPacker().getDictionary();
-        if (dictionary != null && dictionariesByHandle.get(handle) != dictionary) {
+        Bytes dictionary = queue.getUnsentDictionary();
+        if (dictionary == null) {
+            return true;
+        }
+        if (dictionariesByHandle.get(handle) != dictionary) {
+            if (pinnedHandles.get(handle)) {
+                return false;
+            }
             dictionariesByHandle.put(handle, dictionary);
             connection.send(new SetDictionary(handle, dictionary));
         }
-        return dictionary;
+        pinnedHandles.set(handle);
+        return true;
     }
 
     private void handleResult(AppendResult result) {

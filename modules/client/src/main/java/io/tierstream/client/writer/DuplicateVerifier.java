@@ -83,9 +83,8 @@ final class DuplicateVerifier {
             var fingerprinter = new EventFingerprinter();
             ByteBuffer fingerprints = ByteBuffer.allocate(events.size() * Long.BYTES);
             for (PendingEvent event : events) {
-                event.adaptToDictionary(null);
                 fingerprints.putLong(
-                        fingerprinter.computeFingerprint(event.sequence, ByteBuffer.wrap(event.record), 0));
+                        fingerprinter.computeFingerprint(event.sequence, ByteBuffer.wrap(event.copyPlainRecord()), 0));
             }
             this.query = new FindFingerprints(
                     streamId,

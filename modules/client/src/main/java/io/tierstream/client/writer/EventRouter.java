@@ -6,14 +6,15 @@ import io.tierstream.protocol.model.KeyPrefix;
 import io.tierstream.protocol.model.KeyRouter;
 import io.tierstream.protocol.model.Routing;
 
-/** Finds the segment of an encoded event, using one scratch array for all writers of an event loop. */
+/** Finds the segment of an encoded event. It holds a scratch array, which all writers of an event loop share. */
 final class EventRouter {
     private final byte[] routingBytes = new byte[Routing.MAX_ROUTING_BYTES];
     private final KeyPrefix prefix = new KeyPrefix();
 
-    int findIntervalIndex(SegmentMap segments, KeyRouter routing, byte[] record) {
+    /** Returns the interval of the record at {@code index}. */
+    int findIntervalIndex(SegmentMap segments, KeyRouter routing, byte[] array, int index) {
         int length = routing.copyRoutingBytes(
-                record, EventRecord.getKeyIndex(0), EventRecord.getKeyLength(record), routingBytes);
+                array, EventRecord.getKeyIndex(index), EventRecord.getKeyLength(array, index), routingBytes);
         prefix.loadKey(routingBytes, length);
         return segments.findIntervalIndex(prefix, routingBytes, length);
     }

@@ -1,34 +1,37 @@
 package io.tierstream.client.writer;
 
+import io.netty.buffer.ByteBuf;
 import io.tierstream.client.AppendCallback;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.protocol.event.AppendBatch;
 import io.tierstream.protocol.event.PackedRecords;
 import io.tierstream.protocol.model.Bytes;
-import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An accepted, unacknowledged event. Once routed, it is in the linked list of one segment queue. */
-public final class PendingEvent {
-    /** An estimate of the memory that an event occupies besides its record. */
-    private static final int OVERHEAD_BYTES = 72;
-
+/**
+ * An accepted, unacknowledged event. It is in the linked list of the {@link EventIntake}, and then in that of one segment queue. Its
+ * slab reuses it, so no reference to it may be used after {@link #complete}.
+ */
+final class PendingEvent {
     private static final Logger LOGGER = LoggerFactory.getLogger(PendingEvent.class);
 
-    byte[] record;
+    EventSlab slab;
+    int recordIndex;
+    private int recordLength;
 
-    /** That of the record's packed value, or null if the value is plain. */
-    @Nullable
-    Bytes dictionary;
     /** The length of the record with a plain value, which is what limits count. */
-    private final int recordLength;
+    private int plainLength;
 
-    private final AppendCallback callback;
-    private final long context;
+    private @Nullable AppendCallback callback;
+    private boolean pending;
+    private long context;
     long sequence;
+
     /** When the first of the events that reached the loop together was accepted, which is no later than when it was first sent. */
     long startNanos;
 
@@ -41,51 +44,64 @@ public final class PendingEvent {
     /** Whether a container has the event's fingerprint. */
     boolean verifiedDuplicate;
 
+    /** The account that was charged for the event, if any. */
+    BufferCredits.@Nullable Account account;
+
     @Nullable
     PendingEvent next;
 
-    PendingEvent(byte[] record, AppendCallback callback, long context) {
-        this(record, record.length, null, callback, context);
+    PendingEvent(EventSlab slab) {
+        this.slab = slab;
     }
 
-    PendingEvent(byte[] record, int plainLength, @Nullable Bytes dictionary, AppendCallback callback, long context) {
-        this.record = record;
-        this.recordLength = plainLength;
-        this.dictionary = dictionary;
-        this.callback = callback;
-        this.context = context;
-    }
-
-    /** Sets the sequence, or throws {@code INVALID_ARGUMENT} unless it follows {@code previousSequence}, which starts at -1. */
-    public void assignSequence(long newSequence, long previousSequence) {
-        if (newSequence <= previousSequence) {
-            throw new TierstreamException(
-                    ErrorCode.INVALID_ARGUMENT,
-                    newSequence < 0
-                            ? "sequence=%d must not be negative".formatted(newSequence)
-                            : "sequence=%d must be greater than the previous sequence=%d"
-                                    .formatted(newSequence, previousSequence));
-        }
+    /** Makes this a new event, whose record is already in its slab. */
+    void initialize(long newSequence, int length, int newPlainLength, AppendCallback newCallback, long newContext) {
         sequence = newSequence;
+        recordLength = length;
+        plainLength = newPlainLength;
+        callback = newCallback;
+        context = newContext;
+        pending = true;
+        inDoubt = false;
+        verifiedDuplicate = false;
     }
 
-    /** Unpacks the value unless it was packed with {@code current}, the only dictionary that the writer sets. */
-    @SuppressWarnings("ReferenceEquality") // Each offer is a new instance.
-    void adaptToDictionary(@Nullable Bytes current) {
-        if (dictionary != null && dictionary != current) {
-            record = PackedRecords.unpackRecord(dictionary, record);
-            dictionary = null;
-        }
+    boolean isPending() {
+        return pending;
     }
 
-    /** Returns the most bytes that the event occupies in an {@link AppendBatch}. */
+    /** Returns the dictionary that the writer must have set when it sends this event, or null if any will do. */
+    @Nullable
+    Bytes getDictionary() {
+        return slab.dictionary;
+    }
+
+    int getRecordLength() {
+        return recordLength;
+    }
+
+    void writeRecord(ByteBuf output) {
+        output.writeBytes(slab.bytes, recordIndex, recordLength);
+    }
+
+    byte[] copyRecord() {
+        return Arrays.copyOfRange(slab.bytes, recordIndex, recordIndex + recordLength);
+    }
+
+    byte[] copyPlainRecord() {
+        return recordLength == plainLength
+                ? copyRecord()
+                : PackedRecords.unpackRecord(Objects.requireNonNull(slab.dictionary), copyRecord());
+    }
+
+    /** Returns the bytes that the event would occupy in an {@link AppendBatch} with a plain value. */
     int getBatchBytes() {
-        return Long.BYTES + recordLength;
+        return Long.BYTES + plainLength;
     }
 
     /** Returns the bytes that count against {@link WriterOptions#bufferBytes}. */
-    public int getBufferBytes() {
-        return OVERHEAD_BYTES + recordLength;
+    int getBufferBytes() {
+        return EncodedEvent.OVERHEAD_BYTES + plainLength;
     }
 
     boolean isWithdrawn() {
@@ -94,9 +110,17 @@ public final class PendingEvent {
 
     /** Runs the caller's callback, whose failure must not affect other events. */
     void complete(@Nullable TierstreamException error) {
+        AppendCallback completedCallback = callback;
+        pending = false;
+        callback = null;
         next = null; // A dead event in the old generation would otherwise keep all later ones alive.
+        slab.pendingCount--;
+        if (account != null) {
+            account.releaseBytes(getBufferBytes());
+            account = null;
+        }
         try {
-            callback.onComplete(context, error);
+            Objects.requireNonNull(completedCallback).onComplete(context, error);
         } catch (Throwable exception) { // Other JVM languages throw checked exceptions, and tests throw errors.
             LOGGER.warn("The append callback for sequence={} threw an exception", sequence, exception);
         }

@@ -55,6 +55,10 @@ final class SegmentQueue {
     private final EventLoop loop;
     private final StreamWriter writer;
     private final SegmentInfo segment;
+
+    /** A copy, which saves a cache miss for each batch. */
+    private final long segmentId;
+
     private final AppendChannel channel;
     private State state = State.OPEN;
     private @Nullable PendingEvent head;
@@ -66,7 +70,7 @@ final class SegmentQueue {
     private int stamp;
     private int probeBytes = PROBE_BYTES;
     private int selectedEventCount;
-    private int selectedBytes;
+    private int selectedRecordBytes;
     private @Nullable Backoff backoff;
     private @Nullable Timer retryTimer;
     private @Nullable Failure lastRefusal;
@@ -88,6 +92,7 @@ final class SegmentQueue {
         this.loop = loop;
         this.writer = writer;
         this.segment = segment;
+        this.segmentId = segment.segmentId();
         this.channel = channel;
         this.progressNanos = loop.getNanos();
         channel.addQueue();
@@ -113,6 +118,12 @@ final class SegmentQueue {
     /** Returns when the first event of the next batch was appended. */
     long getUnsentStartNanos() {
         return Objects.requireNonNull(firstUnsent).startNanos;
+    }
+
+    /** Returns the dictionary of the next batch, or null if any will do. */
+    @Nullable
+    Bytes getUnsentDictionary() {
+        return Objects.requireNonNull(firstUnsent).getDictionary();
     }
 
     /** Returns when the queue last made progress. Unless it is stalled, its turn comes nearer with any progress of its channel. */
@@ -224,8 +235,9 @@ final class SegmentQueue {
 
     /**
      * Selects the events of the next batch, and returns its length with plain values. The batch exceeds {@code maxBytes} only if its
-     * first event does. The selection has no effect until {@link #writeBatch}.
+     * first event does, and has one dictionary. The selection has no effect until {@link #writeBatch}.
      */
+    @SuppressWarnings("ReferenceEquality") // Each offer of a dictionary is a new instance.
     int selectBatch(int maxBytes) {
         // A new owner knows no attempt, also of a queue that was idle, and would refuse every counter except 0.
         if (counter == Integer.MAX_VALUE || (counter > 0 && connectionNumber != channel.getConnectionNumber())) {
@@ -238,26 +250,34 @@ final class SegmentQueue {
         stamp = channel.getStamp();
         connectionNumber = channel.getConnectionNumber();
         int limitBytes = state == State.PROBE_DUE ? Math.min(maxBytes, probeBytes) : maxBytes;
-        selectedEventCount = 0;
-        selectedBytes = AppendBatch.HEADER_BYTES;
-        for (PendingEvent event = firstUnsent; event != null; event = event.next) {
-            if (selectedEventCount > 0 && selectedBytes + event.getBatchBytes() > limitBytes) {
+        PendingEvent first = Objects.requireNonNull(firstUnsent);
+        int plainBytes = AppendBatch.HEADER_BYTES + first.getBatchBytes();
+        selectedEventCount = 1;
+        selectedRecordBytes = first.getRecordLength();
+        for (PendingEvent event = first.next; event != null; event = event.next) {
+            if (plainBytes + event.getBatchBytes() > limitBytes || event.getDictionary() != first.getDictionary()) {
                 break;
             }
+            plainBytes += event.getBatchBytes();
             selectedEventCount++;
-            selectedBytes += event.getBatchBytes();
+            selectedRecordBytes += event.getRecordLength();
         }
-        return selectedBytes;
+        return plainBytes;
+    }
+
+    /** Returns the length of the selected batch as it is sent. */
+    int getSelectedBytes() {
+        return AppendBatch.HEADER_BYTES + selectedEventCount * Long.BYTES + selectedRecordBytes;
     }
 
     /** Writes the selected batch, and returns its event count. */
-    int writeBatch(ByteBuf output, @Nullable Bytes dictionary, long nowNanos) {
+    int writeBatch(ByteBuf output, long nowNanos) {
         PendingEvent first = Objects.requireNonNull(firstUnsent);
         int batchIndex = output.writerIndex();
         int minStamp = stamp;
         AppendBatch.writeHeader(
                 output,
-                segment.segmentId(),
+                segmentId,
                 writer.getHandle(),
                 attempt,
                 counter++,
@@ -265,19 +285,17 @@ final class SegmentQueue {
                         ? 0
                         : (int) TimeUnit.NANOSECONDS.toSeconds(nowNanos - first.startNanos),
                 selectedEventCount,
-                selectedBytes - AppendBatch.HEADER_BYTES - selectedEventCount * Long.BYTES);
+                selectedRecordBytes);
         int sequencesIndex = output.writerIndex();
         output.writerIndex(sequencesIndex + selectedEventCount * Long.BYTES);
         for (int eventIndex = 0; eventIndex < selectedEventCount; eventIndex++) {
             PendingEvent event = Objects.requireNonNull(firstUnsent);
             output.setLong(sequencesIndex + eventIndex * Long.BYTES, event.sequence);
-            event.adaptToDictionary(dictionary);
-            output.writeBytes(event.record);
+            event.writeRecord(output);
             event.stamp = event.inDoubt ? Math.min(event.stamp, stamp) : stamp;
             minStamp = Math.min(minStamp, event.stamp);
             firstUnsent = event.next;
         }
-        AppendBatch.setEndIndex(output, batchIndex, output.writerIndex());
         AppendBatch.setStamp(output, batchIndex, minStamp);
         if (state == State.PROBE_DUE) {
             state = State.PROBE_SENT;

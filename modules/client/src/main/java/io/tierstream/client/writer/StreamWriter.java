@@ -3,6 +3,7 @@ package io.tierstream.client.writer;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.tierstream.client.AppendCallback;
+import io.tierstream.client.WriterOptions;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.SegmentMap;
@@ -27,6 +28,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine of one writer session. It routes events to segment queues, and reroutes them when it learns of
- * successors. Confined to its event loop; no method blocks, and it does not bound its buffer.
+ * successors. Confined to its event loop; no method blocks or refuses an event for lack of space.
  *
  * <p>A segment takes an event for a duplicate when the session has stored a later sequence in a key range that covers it.
  * So the writer must never send a segment an event while withholding an earlier, unacknowledged one in that segment's
@@ -46,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StreamWriter {
     private static final long LOOKUP_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final int MAX_ROUTING_GROUP_SIZE = 127;
+    private static final int ROUTING_GROUP_SIZE = 64;
 
     private final ClusterClient cluster;
     private final EventLoop loop;
@@ -65,22 +67,25 @@ public final class StreamWriter {
     private final Prefetcher prefetcher = new Prefetcher();
     private final KeyRouter keyRouter;
     private final ValuePacker packer;
+    private final SlabQueue slabs;
+    private final BufferCredits credits;
+    private final EventIntake intake;
     private final LongObjectMap<SegmentQueue> queues = new LongObjectHashMap<>();
     private final Deque<FlushRequest> flushRequests = new ArrayDeque<>(1);
     private final CompletableFuture<TierstreamException> termination = new CompletableFuture<>();
-    private final AtomicLong releasedBytes = new AtomicLong();
     private final Lookup controllerLookup = new Lookup();
     private final Lookup containerLookup = new Lookup();
     private final Runnable releaseTask = this::notifyReleaseListener;
-    private Runnable releaseListener = () -> {};
+    private Runnable releaseListener;
     private boolean releaseTaskQueued;
-    private SegmentMap segments;
+    private volatile SegmentMap segments;
 
     /** A cache of {@link #queues}, indexed by the intervals of {@link #segments}. */
     private @Nullable SegmentQueue[] queuesByInterval;
 
     private long lastSequence = -1;
     private long pendingEventCount;
+    private long pendingBytes;
     private volatile long duplicateCount;
     private @Nullable Timer deliveryTimer;
     private boolean layoutRequested;
@@ -102,10 +107,11 @@ public final class StreamWriter {
             ClusterClient cluster,
             ChannelPool channels,
             EventRouter router,
+            SlabPool slabPool,
             StreamInfo stream,
             SegmentMap segments,
             WriterSession session,
-            Duration deliveryTimeout) {
+            WriterOptions options) {
         this.cluster = cluster;
         this.loop = cluster.getLoop();
         this.channels = channels;
@@ -115,10 +121,14 @@ public final class StreamWriter {
         this.segments = segments;
         this.queuesByInterval = new SegmentQueue[segments.getIntervalCount()];
         this.session = session;
-        this.deliveryTimeoutNanos = deliveryTimeout.toNanos();
+        this.deliveryTimeoutNanos = options.deliveryTimeout().toNanos();
         this.maxStampAgeNanos =
                 session.isAnonymous() ? TimeUnit.SECONDS.toNanos(session.windowSeconds()) / 6 : Long.MAX_VALUE;
-        this.packer = new ValuePacker(loop, stream.streamId());
+        this.packer = new ValuePacker(stream.streamId());
+        this.slabs = new SlabQueue(slabPool);
+        this.credits = new BufferCredits(options.bufferBytes(), keyRouter, () -> this.segments);
+        this.intake = new EventIntake(loop, packer, slabs, credits);
+        this.releaseListener = intake::releaseIdleSlabs;
         this.throttleEndNanos = loop.getNanos();
         this.handle = channels.acquireHandle(this);
     }
@@ -171,14 +181,13 @@ public final class StreamWriter {
         throttleEndNanos = loop.getNanos() + TimeUnit.MICROSECONDS.toNanos(delayMicros);
     }
 
-    /** Returns the encoder of this writer's events. May be called from any thread. */
-    public ValuePacker getPacker() {
+    ValuePacker getPacker() {
         return packer;
     }
 
-    /** Returns the time of this writer's loop. May be called from any thread. */
-    public long getNanos() {
-        return loop.getNanos();
+    /** Returns the intake, for a caller that appends on other threads and therefore calls no {@code append} method. */
+    public EventIntake getIntake() {
+        return intake;
     }
 
     public WriterSession getSession() {
@@ -202,23 +211,33 @@ public final class StreamWriter {
      * @param record from {@link EventRecord#encode}; the caller must not modify it afterwards
      */
     public void append(long sequence, byte[] record, AppendCallback callback, long context) {
-        append(sequence, new PendingEvent(record, callback, context));
+        intake.addRecord(sequence, record, callback, context);
+        appendAll(intake.takeEvents());
     }
 
-    /** Does the same for an event from {@link #getPacker}. */
-    public void append(long sequence, PendingEvent event) {
-        event.assignSequence(sequence, lastSequence);
-        appendAll(List.of(event), loop.getNanos());
+    /** Does the same for an event from {@link EventIntake#encodeEvent}. */
+    public void append(long sequence, EncodedEvent event, AppendCallback callback, long context) {
+        intake.addEvent(sequence, event, callback, context);
+        appendAll(intake.takeEvents());
     }
 
-    /** Appends events whose sequences are assigned, the first of which was accepted at {@code startNanos}. */
-    public void appendAll(List<PendingEvent> events, long startNanos) {
-        if (failure != null) {
-            events.forEach(event -> event.complete(failure));
+    /** Appends the events from {@link EventIntake#takeEvents}. */
+    public void appendAll(EventIntake.EventList events) {
+        PendingEvent event = events.first;
+        if (event == null) {
             return;
         }
-        for (int index = 0; index < events.size(); index += MAX_ROUTING_GROUP_SIZE) {
-            addEvents(events.subList(index, Math.min(index + MAX_ROUTING_GROUP_SIZE, events.size())), startNanos);
+        if (failure != null) {
+            completeList(event, failure);
+            return;
+        }
+        if (deliveryTimer == null && !deliveryTimeoutDisabled) {
+            deliveryTimer = loop.schedule(deliveryTimeoutNanos, this::checkDeliveryTimeout);
+        }
+        long startNanos = event.startNanos;
+        var targets = new SegmentQueue[events.getEventCount() > 1 ? ROUTING_GROUP_SIZE : 1];
+        while (event != null) {
+            event = addEvents(event, startNanos, targets);
         }
     }
 
@@ -281,39 +300,46 @@ public final class StreamWriter {
         return handle;
     }
 
-    /** Returns the buffer bytes of all acknowledged events, counted before their callbacks run. Thread-safe. */
-    public long getReleasedBytes() {
-        return releasedBytes.get();
-    }
-
-    /** Sets the listener that runs once after each loop iteration in which {@link #getReleasedBytes} grew. */
+    /**
+     * Sets the listener that runs once after each loop iteration in which events have left the buffer. It takes over the calls of
+     * {@link EventIntake#releaseIdleSlabs}.
+     */
     public void setReleaseListener(Runnable listener) {
         releaseListener = listener;
     }
 
-    private void notifyReleaseListener() {
-        releaseTaskQueued = false;
-        releaseListener.run();
+    /** Returns whether every event that the loop has received has completed. */
+    public boolean isIdle() {
+        return pendingEventCount == 0;
     }
 
-    /** Routes a group of events in stages, so that the cache misses of each stage overlap. */
-    private void addEvents(List<PendingEvent> events, long startNanos) {
-        lastSequence = events.get(events.size() - 1).sequence;
-        pendingEventCount += events.size();
-        if (deliveryTimer == null && !deliveryTimeoutDisabled) {
-            deliveryTimer = loop.schedule(deliveryTimeoutNanos, this::checkDeliveryTimeout);
+    private void notifyReleaseListener() {
+        releaseTaskQueued = false;
+        if (failure == null) {
+            slabs.reclaimSlabs(pendingBytes);
+            releaseListener.run();
         }
-        prefetcher.prefetchRecords(events);
-        var targets = new SegmentQueue[2 * Integer.highestOneBit(events.size())];
-        for (int index = 0; index < events.size(); index++) {
-            targets[index] = findQueue(events.get(index));
+    }
+
+    /** Routes as many events as there are {@code targets} in stages, so that their cache misses overlap. Returns the next event. */
+    private @Nullable PendingEvent addEvents(PendingEvent first, long startNanos, SegmentQueue[] targets) {
+        int eventCount = 0;
+        for (PendingEvent event = first; event != null && eventCount < targets.length; event = event.next) {
+            targets[eventCount++] = findQueue(event);
         }
-        prefetcher.prefetchQueues(targets, 0, events.size());
-        for (int index = 0; index < events.size(); index++) {
-            PendingEvent event = events.get(index);
+        prefetcher.prefetchQueues(targets, 0, eventCount);
+        PendingEvent event = first;
+        for (int index = 0; index < eventCount; index++) {
+            PendingEvent next = Objects.requireNonNull(event).next;
             event.startNanos = startNanos;
+            lastSequence = event.sequence;
+            pendingEventCount++;
+            pendingBytes += event.getBufferBytes();
+            slabs.retainEvent(event);
             targets[index].addEvent(event);
+            event = next;
         }
+        return event;
     }
 
     /** Completes the acknowledged events that are linked from {@code first}. */
@@ -330,14 +356,14 @@ public final class StreamWriter {
     }
 
     private void releaseEvents(PendingEvent first, long bufferBytes, @Nullable TierstreamException error) {
-        releasedBytes.setRelease(releasedBytes.getPlain() + bufferBytes); // Only the loop writes it.
+        credits.releaseBytes(bufferBytes);
+        pendingBytes -= bufferBytes;
         if (!releaseTaskQueued) {
             releaseTaskQueued = true;
             loop.execute(releaseTask);
         }
-        PendingEvent event = first;
-        while (event != null) {
-            PendingEvent next = event.next;
+        for (PendingEvent event = first, next; event != null; event = next) {
+            next = event.next;
             pendingEventCount--;
             if (!flushRequests.isEmpty()) {
                 for (FlushRequest request : flushRequests) {
@@ -345,9 +371,15 @@ public final class StreamWriter {
                 }
             }
             event.complete(error);
-            event = next;
         }
         completeFlushRequests();
+    }
+
+    private static void completeList(PendingEvent first, TierstreamException error) {
+        for (PendingEvent event = first, next; event != null; event = next) {
+            next = event.next;
+            event.complete(error);
+        }
     }
 
     /** Moves the events of a segment that refused them as sealed, and those of its fellow parents, to the successors. */
@@ -395,7 +427,7 @@ public final class StreamWriter {
     }
 
     private SegmentQueue findQueue(PendingEvent event) {
-        int intervalIndex = router.findIntervalIndex(segments, keyRouter, event.record);
+        int intervalIndex = router.findIntervalIndex(segments, keyRouter, event.slab.bytes, event.recordIndex);
         SegmentQueue queue = queuesByInterval[intervalIndex];
         if (queue == null) {
             queue = getQueue(segments.getSegment(intervalIndex));

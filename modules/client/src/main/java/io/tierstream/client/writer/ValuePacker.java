@@ -13,56 +13,31 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes one writer's events, and compresses each value with the newest dictionary that a container has offered. Any thread
- * may encode; a race changes only which values are compressed.
+ * Compresses one writer's values with the newest dictionary that a container has offered. Any thread may pack; a race
+ * changes only which values are compressed.
  */
-public final class ValuePacker {
-    /** A writer compresses this much in each interval, about a third of a core, so that a bulk load is not slowed. */
-    private static final int MAX_BYTES_PER_INTERVAL = 1 << 20;
-
-    private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-    private final EventLoop loop;
+final class ValuePacker {
     private final long streamId;
     private final AttemptBackoff backoff = new AttemptBackoff();
     private volatile @Nullable Bytes dictionary;
     private long dictionaryTimeMicros = Long.MIN_VALUE;
-    private long intervalStartNanos;
-    private int intervalBytes;
 
-    ValuePacker(EventLoop loop, long streamId) {
+    ValuePacker(long streamId) {
         this.streamId = streamId;
-        this.loop = loop;
-        this.intervalStartNanos = loop.getNanos();
     }
 
-    /** Encodes an event, or throws as {@link EventRecord#encode} does. */
-    public PendingEvent encodeEvent(
-            byte @Nullable [] key,
-            byte @Nullable [] value,
-            long eventTimeMicros,
-            List<Header> headers,
-            AppendCallback callback,
-            long context) {
-        Bytes current = dictionary;
-        if (current != null
-                && value != null
-                && PackedValue.isPackable(value.length)
-                && !backoff.skipInput()
-                && chargeBytes(value.length)) {
-            byte[] packed = PackedValue.packValue(current, value);
-            boolean useful = packed.length <= value.length * PackedValue.MAX_USEFUL_FRACTION;
-            backoff.recordAttempt(useful);
-            if (useful) {
-                byte[] record = EventRecord.encode(key, packed, eventTimeMicros, headers);
-                if (record.length <= PackedValue.MAX_PLAIN_BYTES) { // Long headers could exceed a limit once unpacked.
-                    EventRecord.markValuePacked(record);
-                    return new PendingEvent(
-                            record, record.length + value.length - packed.length, current, callback, context);
-                }
-            }
+    /**
+     * Writes the packed form of {@code value} as {@link PackedValue#packValue(Bytes, byte[], byte[], int)} does, and returns its length.
+     * Returns -1 if the value is to be sent plain.
+     */
+    int packValue(Bytes packDictionary, byte[] value, byte[] output, int outputIndex) {
+        if (!PackedValue.isPackable(value.length) || backoff.skipInput()) {
+            return -1;
         }
-        return new PendingEvent(EventRecord.encode(key, value, eventTimeMicros, headers), callback, context);
+        int length = PackedValue.packValue(packDictionary, value, output, outputIndex);
+        boolean useful = length <= value.length * PackedValue.MAX_USEFUL_FRACTION;
+        backoff.recordAttempt(useful);
+        return useful ? length : -1;
     }
 
     @Nullable
@@ -77,18 +52,5 @@ public final class ValuePacker {
             dictionaryTimeMicros = offer.timeMicros();
             dictionary = offer.dictionary();
         }
-    }
-
-    private boolean chargeBytes(int byteCount) {
-        if (intervalBytes >= MAX_BYTES_PER_INTERVAL) {
-            long nowNanos = loop.getNanos();
-            if (nowNanos - intervalStartNanos < INTERVAL_NANOS) {
-                return false;
-            }
-            intervalStartNanos = nowNanos;
-            intervalBytes = 0;
-        }
-        intervalBytes += byteCount;
-        return true;
     }
 }

@@ -29,6 +29,7 @@ public final class WriterFactory {
     private final RequestTimer timer;
     private final ChannelPool sharedChannels;
     private final EventRouter router = new EventRouter();
+    private final SlabPool slabPool = new SlabPool();
     private @Nullable CachedLayout lastLayout;
 
     /** Lets many writers of one stream share one map until they learn of successors. */
@@ -100,10 +101,11 @@ public final class WriterFactory {
                     cluster,
                     channels,
                     router,
+                    slabPool,
                     layout.stream(),
                     getSegmentMap(layout),
                     session,
-                    options.deliveryTimeout());
+                    options);
         });
     }
 

@@ -65,6 +65,7 @@ import java.util.stream.Collectors;
  * {@link #publishChanges}. Container {@code n} starts on node {@code n}. All its loops must run on one thread.
  */
 public final class FakeCluster {
+    static final long STREAM_ID = 1;
     public static final String STREAM_NAME = "telemetry";
 
     /** Containers that store appends but send no result, event or tail. */
@@ -82,7 +83,12 @@ public final class FakeCluster {
     public long appendTimeMicros = 1000;
     public int batchingPercent = 100;
 
+    /** The dictionaries that containers offer to writers, oldest first. */
+    public final List<Bytes> dictionaries = new ArrayList<>();
+
+    public int packedEventCount;
     public AppendTimes resultTimes = AppendTimes.ZERO;
+
     public boolean hasQuorum = true;
     public boolean refusalsNameSuccessors = true;
 
@@ -112,7 +118,6 @@ public final class FakeCluster {
     public void addNode(Address address, EventLoop loop, ServiceRegistry registry) {
         int nodeId = members.size();
         members.add(new Member(new NodeInfo(nodeId, 1, address, "zone", List.of(Role.STORE), 1), NodeState.UP));
-        ownerships.add(null);
         registry.register(Service.CONTROLLER, loop, connection -> new Responder(this::answerController));
         registry.register(Service.HISTORY, loop, connection -> new Responder(this::answerHistory));
         containerStarters.add(containerId -> registry.register(Service.ofContainer(containerId), loop, connection -> {
@@ -120,7 +125,12 @@ public final class FakeCluster {
             connections.add(handler);
             return handler;
         }));
-        moveContainer(nodeId, nodeId);
+        addContainer(nodeId);
+    }
+
+    public void addContainer(int nodeId) {
+        ownerships.add(null);
+        moveContainer(ownerships.size() - 1, nodeId);
     }
 
     public void moveContainer(int containerId, int nodeId) {
@@ -271,7 +281,7 @@ public final class FakeCluster {
     Bytes getRoutingBytes(byte[] record) {
         int keyIndex = EventRecord.getKeyIndex(0);
         return routing.getRoutingBytes(
-                Arrays.copyOfRange(record, keyIndex, keyIndex + EventRecord.getKeyLength(record)));
+                Arrays.copyOfRange(record, keyIndex, keyIndex + EventRecord.getKeyLength(record, 0)));
     }
 
     private List<FakeSegment> createSegments(KeyRange range, String... boundaries) {
@@ -297,7 +307,7 @@ public final class FakeCluster {
         if (!getLayout.name().equals(STREAM_NAME)) {
             return new Failure(ErrorCode.STREAM_NOT_FOUND, "stream='%s' does not exist".formatted(getLayout.name()));
         }
-        var stream = new StreamInfo(1, STREAM_NAME, new StreamConfig(routing, 1, 0, Priority.NORMAL), 0);
+        var stream = new StreamInfo(STREAM_ID, STREAM_NAME, new StreamConfig(routing, 1, 0, Priority.NORMAL), 0);
         List<Integer> containerIds = segments.stream()
                 .map(segment -> segment.info.containerId())
                 .distinct()

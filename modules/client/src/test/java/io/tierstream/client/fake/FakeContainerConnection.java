@@ -6,6 +6,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tierstream.protocol.event.AppendBatch;
 import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.event.PackedRecords;
+import io.tierstream.protocol.message.AppendMessage.DictionaryOffered;
+import io.tierstream.protocol.message.AppendMessage.SetDictionary;
+import io.tierstream.protocol.model.AppendTimes;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.message.AppendMessage.Append;
 import io.tierstream.protocol.message.AppendMessage.AppendResult;
 import io.tierstream.protocol.message.AppendMessage.BatchPaced;
@@ -62,6 +67,7 @@ final class FakeContainerConnection implements ConnectionHandler {
     private final Connection connection;
     private final int containerId;
     private final Map<Integer, WriterSession> sessions = new HashMap<>();
+    private final Map<Integer, Bytes> dictionaries = new HashMap<>();
     private final Set<Long> segmentsAwaitingReady = new TreeSet<>();
     private final Map<Long, Subscribe> subscriptions = new TreeMap<>();
     private final List<Request> requests = new ArrayList<>();
@@ -70,6 +76,7 @@ final class FakeContainerConnection implements ConnectionHandler {
     private long batchCount;
     private long reportedBatchCount;
     private long creditBytes;
+    private int offeredDictionaryCount;
     private boolean closed;
 
     FakeContainerConnection(FakeCluster cluster, EventLoop loop, Connection connection, int containerId) {
@@ -85,6 +92,8 @@ final class FakeContainerConnection implements ConnectionHandler {
             assertThat(sessions.put(open.writerHandle(), open.session())).isNull();
         } else if (message instanceof GetStamp) {
             connection.send(new Stamp(1));
+        } else if (message instanceof SetDictionary set) {
+            dictionaries.put(set.writerHandle(), set.dictionary());
         } else if (message instanceof CloseWriter close) {
             assertThat(sessions.remove(close.writerHandle())).isNotNull();
         } else if (message instanceof Append append) {
@@ -166,9 +175,13 @@ final class FakeContainerConnection implements ConnectionHandler {
         int recordIndex = AppendBatch.getRecordsIndex(buffer, index);
         for (long sequence : sequences) {
             byte[] record = ByteBufUtil.getBytes(buffer, recordIndex, EventRecord.getLength(buffer, recordIndex));
+            if (EventRecord.isValuePacked(buffer, recordIndex)) {
+                cluster.packedEventCount++;
+                record = PackedRecords.unpackRecord(dictionaries.get(AppendBatch.getWriterHandle(buffer, index)), record);
+            }
             var event = new FakeSegment.StoredEvent(record, cluster.appendTimeMicros);
             duplicateCount += segment.storeEvent(session, sequence, cluster.getRoutingBytes(record), event) ? 1 : 0;
-            recordIndex += record.length;
+            recordIndex += EventRecord.getLength(buffer, recordIndex);
         }
         if (duplicateCount > 0) {
             duplicates.add(new Duplicates(batchNumber, duplicateCount));
@@ -176,6 +189,13 @@ final class FakeContainerConnection implements ConnectionHandler {
     }
 
     private void sendAppendOutput() {
+        if (offeredDictionaryCount < cluster.dictionaries.size()) {
+            offeredDictionaryCount = cluster.dictionaries.size();
+            Bytes newest = cluster.dictionaries.get(offeredDictionaryCount - 1);
+            for (int handle : sessions.keySet()) {
+                connection.send(new DictionaryOffered(handle, FakeCluster.STREAM_ID, offeredDictionaryCount, newest));
+            }
+        }
         for (long segmentId : List.copyOf(segmentsAwaitingReady)) {
             if (!cluster.getSegment(segmentId).pending) {
                 segmentsAwaitingReady.remove(segmentId);

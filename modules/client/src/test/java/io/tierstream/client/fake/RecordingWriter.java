@@ -1,7 +1,10 @@
 package io.tierstream.client.fake;
 
 import io.tierstream.client.AppendCallback;
+import io.tierstream.client.writer.EncodedEvent;
 import io.tierstream.client.writer.StreamWriter;
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +30,9 @@ public final class RecordingWriter implements AppendCallback {
     public void append(String key, String value) {
         int sequence = appended.size();
         appended.add(key + "=" + value);
-        session.append(sequence, FakeCluster.encodeEvent(key, value), this, sequence);
+        EncodedEvent event = session.getIntake()
+                .encodeEvent(Bytes.ofUtf8(key).getArray(), Bytes.ofUtf8(value).getArray(), EventRecord.NO_EVENT_TIME, List.of());
+        session.append(sequence, event, this, sequence);
     }
 
     public boolean isFullyAcknowledged() {

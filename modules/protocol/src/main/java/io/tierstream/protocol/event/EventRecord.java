@@ -8,7 +8,10 @@ import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.TierstreamException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,36 +44,57 @@ public final class EventRecord {
     private static final int PLAIN_FLAGS = 15;
     private static final int MAX_HEADER_NAME_BYTES = 0xffff;
     private static final byte[] EMPTY = {};
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private EventRecord() {}
 
     /** Encodes an event, or throws a {@link TierstreamException} when it exceeds a limit. */
     public static byte[] encode(
             byte @Nullable [] key, byte @Nullable [] value, long eventTimeMicros, List<Header> headers) {
-        byte[] keyBytes = key == null ? EMPTY : key;
-        byte[] valueBytes = value == null ? EMPTY : value;
         byte[] headerBytes = headers.isEmpty() ? EMPTY : encodeHeaders(headers);
-        checkSizes(keyBytes.length, (long) valueBytes.length + headerBytes.length);
+        byte[] record = new byte[computeLength(key, value, eventTimeMicros, headerBytes)];
+        int valueIndex = writePrefix(record, key, value, eventTimeMicros, headerBytes);
+        if (value != null) {
+            System.arraycopy(value, 0, record, valueIndex, value.length);
+        }
+        return record;
+    }
+
+    /** Returns the length of a record, or throws as {@link #encode} does. {@code headerBytes} is from {@link #encodeHeaders}. */
+    public static int computeLength(
+            byte @Nullable [] key, byte @Nullable [] value, long eventTimeMicros, byte[] headerBytes) {
+        int keyLength = key == null ? 0 : key.length;
+        long eventLength = (long) (value == null ? 0 : value.length) + headerBytes.length;
+        checkSizes(keyLength, eventLength);
+        return HEADER_BYTES
+                + keyLength
+                + (eventTimeMicros == NO_EVENT_TIME ? 0 : Long.BYTES)
+                + (headerBytes.length == 0 ? 0 : Integer.BYTES)
+                + (int) eventLength;
+    }
+
+    /** Writes all of a record but its value at the start of {@code output}, and returns the index of the value. */
+    public static int writePrefix(
+            byte[] output, byte @Nullable [] key, byte @Nullable [] value, long eventTimeMicros, byte[] headerBytes) {
         boolean hasEventTime = eventTimeMicros != NO_EVENT_TIME;
-        int bodyLength = keyBytes.length
-                + (hasEventTime ? Long.BYTES : 0)
-                + (headers.isEmpty() ? 0 : Integer.BYTES + headerBytes.length)
-                + valueBytes.length;
-        int flags = computeFlags(key == null, value == null, hasEventTime, headers);
-        byte[] encoded = new byte[HEADER_BYTES + bodyLength];
-        ByteBuffer output = ByteBuffer.wrap(encoded);
-        output.put((byte) flags)
-                .putShort((short) keyBytes.length)
-                .putInt(bodyLength)
-                .put(keyBytes);
+        int keyLength = key == null ? 0 : key.length;
+        output[0] = (byte) computeFlags(key == null, value == null, hasEventTime, headerBytes.length > 0);
+        output[1] = (byte) (keyLength >>> 8);
+        output[2] = (byte) keyLength;
+        System.arraycopy(key == null ? EMPTY : key, 0, output, HEADER_BYTES, keyLength);
+        int index = HEADER_BYTES + keyLength;
         if (hasEventTime) {
-            output.putLong(eventTimeMicros);
+            LONGS.set(output, index, eventTimeMicros);
+            index += Long.BYTES;
         }
-        if (!headers.isEmpty()) {
-            output.putInt(headerBytes.length).put(headerBytes);
+        if (headerBytes.length > 0) {
+            INTS.set(output, index, headerBytes.length);
+            System.arraycopy(headerBytes, 0, output, index + Integer.BYTES, headerBytes.length);
+            index += Integer.BYTES + headerBytes.length;
         }
-        output.put(valueBytes);
-        return encoded;
+        INTS.set(output, 3, index + (value == null ? 0 : value.length) - HEADER_BYTES);
+        return index;
     }
 
     /** Like {@link #encode}, but appends to {@code output}, and consumes the remaining bytes of the two buffers. */
@@ -85,7 +109,7 @@ public final class EventRecord {
         checkSizes(keyLength, (long) (value == null ? 0 : value.remaining()) + headerBytes.length);
         boolean hasEventTime = eventTimeMicros != NO_EVENT_TIME;
         int index = output.writerIndex();
-        output.writeByte(computeFlags(key == null, value == null, hasEventTime, headers))
+        output.writeByte(computeFlags(key == null, value == null, hasEventTime, !headers.isEmpty()))
                 .writeShort(keyLength)
                 .writeInt(0);
         if (key != null) {
@@ -103,11 +127,11 @@ public final class EventRecord {
         output.setInt(index + 3, output.writerIndex() - getKeyIndex(index));
     }
 
-    private static int computeFlags(boolean nullKey, boolean nullValue, boolean hasEventTime, List<Header> headers) {
+    private static int computeFlags(boolean nullKey, boolean nullValue, boolean hasEventTime, boolean hasHeaders) {
         return (nullKey ? NULL_KEY : 0)
                 | (nullValue ? NULL_VALUE : 0)
                 | (hasEventTime ? HAS_EVENT_TIME : 0)
-                | (headers.isEmpty() ? 0 : HAS_HEADERS);
+                | (hasHeaders ? HAS_HEADERS : 0);
     }
 
     /**
@@ -174,7 +198,13 @@ public final class EventRecord {
 
     /** Marks a record from {@link #encode}, which was given a packed value. */
     public static void markValuePacked(byte[] record) {
+        markValuePacked(record, record.length);
+    }
+
+    /** Completes a record from {@link #writePrefix} whose packed value ends at {@code endIndex}. */
+    public static void markValuePacked(byte[] record, int endIndex) {
         record[0] |= PACKED_VALUE;
+        INTS.set(record, 3, endIndex - HEADER_BYTES);
     }
 
     /** Completes the header of a record whose packed value has been replaced by a plain one that ends at {@code endIndex}. */
@@ -191,9 +221,9 @@ public final class EventRecord {
         return Fields.getUnsignedShort(buffer, index + 1);
     }
 
-    /** Returns the key length of a record from {@link #encode}. */
-    public static int getKeyLength(byte[] record) {
-        return (record[1] & 0xff) << 8 | (record[2] & 0xff);
+    /** Returns the key length of a record in an array. */
+    public static int getKeyLength(byte[] array, int index) {
+        return (array[index + 1] & 0xff) << 8 | (array[index + 2] & 0xff);
     }
 
     /** Returns the event time, or {@link #NO_EVENT_TIME}. */

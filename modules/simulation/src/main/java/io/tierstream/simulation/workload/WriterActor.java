@@ -238,19 +238,15 @@ final class WriterActor implements Actor {
             pendingCount++;
             writer.append(
                     sequence,
-                    writer.getPacker()
-                            .encodeEvent(
-                                    content.key(),
-                                    content.value(),
-                                    content.eventTimeMicros(),
-                                    content.headers(),
-                                    (_, error) -> {
-                                        if (error == null) {
-                                            pendingCount--;
-                                            recordAcknowledgement(append, recordBytes);
-                                        }
-                                    },
-                                    0));
+                    writer.getIntake()
+                            .encodeEvent(content.key(), content.value(), content.eventTimeMicros(), content.headers()),
+                    (_, error) -> {
+                        if (error == null) {
+                            pendingCount--;
+                            recordAcknowledgement(append, recordBytes);
+                        }
+                    },
+                    0);
         }
 
         private void recordAcknowledgement(AppendOperation append, int recordBytes) {

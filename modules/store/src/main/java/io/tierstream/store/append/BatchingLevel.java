@@ -34,6 +34,8 @@ final class BatchingLevel {
     private int percent;
     private int slowNetworkPercent;
     private long meanTransitMicros;
+    private int windowNumber = 1;
+    private int connectionCount;
     private BatchPolicy.Intervals intervals = BatchPolicy.Intervals.NONE;
 
     BatchingLevel(long nowNanos) {
@@ -60,10 +62,18 @@ final class BatchingLevel {
         meanTransitMicros += (Math.min(transitMicros, MAX_TRANSIT_MICROS) - meanTransitMicros) / MEAN_COMMIT_COUNT;
     }
 
+    /** Counts a connection once in each window. It passes the result of its previous call, and 0 at first. */
+    int recordRequest(int previousWindowNumber) {
+        connectionCount += previousWindowNumber == windowNumber ? 0 : 1;
+        return windowNumber;
+    }
+
     void recordEvents(int eventCount, long nowNanos) {
         if (eventRate.recordCount(eventCount, nowNanos)) {
             long eventsPerSecond = eventRate.getCountPerSecond();
-            intervals = BatchPolicy.computeIntervals(eventsPerSecond, 1, meanTransitMicros);
+            intervals = BatchPolicy.computeIntervals(eventsPerSecond, connectionCount, meanTransitMicros);
+            connectionCount = 0;
+            windowNumber++;
             slowNetworkPercent = (int)
                     BUSY_RAMP.computeShare(SLOW_NETWORK_RAMP.computeShare(100, meanTransitMicros), eventsPerSecond);
             long upperPercent = Math.max(SATURATION_RAMP.computeShare(100, eventsPerSecond), slowNetworkPercent);

@@ -1,0 +1,134 @@
+package io.tierstream.client.writer;
+
+import io.tierstream.client.cluster.SegmentMap;
+import io.tierstream.protocol.model.KeyRouter;
+import io.tierstream.protocol.model.SegmentInfo;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides a writer's buffer among containers, so that a slow one cannot fill it and block the keys of the others. The first quarter is
+ * shared, and needs no routing. Beyond it, each event is charged to its container, which may hold four times the free space. So one
+ * stalled container leaves at least 15% of the buffer, and ten leave 2%.
+ *
+ * <p>One thread at a time calls it, and the loop releases bytes concurrently.
+ */
+final class BufferCredits {
+    private static final int SHARED_DIVISOR = 4;
+    private static final int FREE_SPACE_FACTOR = 4;
+
+    private final long bufferBytes;
+    private final KeyRouter keyRouter;
+    private final Supplier<SegmentMap> segments;
+    private final Account total = new Account();
+    private final Map<Integer, Account> accountsByContainerId = new HashMap<>(0);
+    private @Nullable EventRouter router;
+
+    /** Bytes that the appending thread charges and the loop releases. */
+    static final class Account {
+        private final AtomicLong releasedBytes = new AtomicLong();
+        private long chargedBytes;
+        private long observedReleasedBytes;
+
+        void releaseBytes(long byteCount) {
+            releasedBytes.setRelease(releasedBytes.getPlain() + byteCount); // Only the loop writes it.
+        }
+
+        /** Returns an upper bound, without reading what the loop writes. */
+        private long estimateBytes() {
+            return chargedBytes - observedReleasedBytes;
+        }
+
+        private long readBytes() {
+            observedReleasedBytes = releasedBytes.get();
+            return estimateBytes();
+        }
+    }
+
+    /** {@code segments} returns the writer's current map on any thread. */
+    BufferCredits(long bufferBytes, KeyRouter keyRouter, Supplier<SegmentMap> segments) {
+        this.bufferBytes = bufferBytes;
+        this.keyRouter = keyRouter;
+        this.segments = segments;
+    }
+
+    /** Returns at least the bytes of the pending events. */
+    long estimatePendingBytes() {
+        return total.estimateBytes();
+    }
+
+    long readPendingBytes() {
+        return total.readBytes();
+    }
+
+    /** Releases completed events from the whole buffer. Each releases its container's account itself. Called on the loop. */
+    void releaseBytes(long byteCount) {
+        total.releaseBytes(byteCount);
+    }
+
+    /** Returns whether the buffer admits an event. An empty one admits any. */
+    boolean hasSpace(EncodedEvent event) {
+        int eventBytes = event.getBufferBytes();
+        if (isSharedSpace(eventBytes) || total.readBytes() == 0) {
+            return true;
+        }
+        long freeBytes = bufferBytes - total.estimateBytes() - eventBytes;
+        if (freeBytes < 0) {
+            return false;
+        }
+        Account account = findAccount(event);
+        return account == null || account.readBytes() <= FREE_SPACE_FACTOR * freeBytes;
+    }
+
+    /** Charges an admitted event, and returns the account of its container if that was charged too. */
+    @Nullable
+    Account chargeEvent(EncodedEvent event) {
+        Account account = findAccount(event);
+        if (account != null) {
+            account.chargedBytes += event.getBufferBytes();
+        }
+        chargeBytes(event.getBufferBytes());
+        return account;
+    }
+
+    void chargeBytes(int byteCount) {
+        total.chargedBytes += byteCount;
+    }
+
+    /** Names the range and container of an event that was not admitted, with the bytes that they hold. */
+    String describeLimit(EncodedEvent event) {
+        SegmentInfo segment = findSegment(segments.get(), event);
+        Account account = findAccount(event);
+        return "the key is in range=%s of containerId=%d; pendingBytes=%d%s"
+                .formatted(
+                        segment.range(),
+                        segment.containerId(),
+                        total.estimateBytes(),
+                        account == null ? "" : ", of which that container holds at least " + account.readBytes());
+    }
+
+    private boolean isSharedSpace(int eventBytes) {
+        return total.estimateBytes() + eventBytes <= bufferBytes / SHARED_DIVISOR;
+    }
+
+    private @Nullable Account findAccount(EncodedEvent event) {
+        if (isSharedSpace(event.getBufferBytes())) {
+            return null;
+        }
+        SegmentMap currentSegments = segments.get();
+        return currentSegments.hasSeveralContainers()
+                ? accountsByContainerId.computeIfAbsent(
+                        findSegment(currentSegments, event).containerId(), containerId -> new Account())
+                : null;
+    }
+
+    private SegmentInfo findSegment(SegmentMap currentSegments, EncodedEvent event) {
+        if (router == null) {
+            router = new EventRouter();
+        }
+        return currentSegments.getSegment(router.findIntervalIndex(currentSegments, keyRouter, event.getArray(), 0));
+    }
+}
