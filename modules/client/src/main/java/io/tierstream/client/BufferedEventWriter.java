@@ -45,7 +45,7 @@ final class BufferedEventWriter implements EventWriter {
             List<Header> headers,
             AppendCallback callback,
             long context) {
-        appendEvent( intake.encodeEvent(key, value, EventTimes.toMicros(eventTime), headers), callback, context);
+        appendEvent(intake.encodeEvent(key, value, EventTimes.toMicros(eventTime), headers), callback, context);
     }
 
     @Override
@@ -56,7 +56,8 @@ final class BufferedEventWriter implements EventWriter {
             List<Header> headers,
             AppendCallback callback,
             long context) {
-        appendEvent( intake.encodeEvent(key, value, EventTimes.checkMicros(eventTimeMicros), headers), callback, context);
+        appendEvent(
+                intake.encodeEvent(key, value, EventTimes.checkMicros(eventTimeMicros), headers), callback, context);
     }
 
     @Override
@@ -82,7 +83,10 @@ final class BufferedEventWriter implements EventWriter {
             AppendCallback callback,
             long context) {
         appendSequencedEvent(
-                sequence, intake.encodeEvent(key, value, EventTimes.checkMicros(eventTimeMicros), headers), callback, context);
+                sequence,
+                intake.encodeEvent(key, value, EventTimes.checkMicros(eventTimeMicros), headers),
+                callback,
+                context);
     }
 
     private void appendEvent(EncodedEvent event, AppendCallback callback, long context) {

@@ -41,7 +41,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The append protocol towards one container, for one or many writers. It packs batches of its segment queues into requests,
@@ -330,8 +329,7 @@ final class AppendChannel implements OwnerConnection.Listener {
 
     private void sendDueRequests() {
         while (isRequestDue() && canSend()) {
-            int requestBytes =
-                    selectBatches(probing ? SegmentQueue.PROBE_BYTES : sizer.getMaxBytes());
+            int requestBytes = selectBatches(probing ? SegmentQueue.PROBE_BYTES : sizer.getMaxBytes());
             if (requestBytes > 0) {
                 sendSelectedBatches(requestBytes, loop.getNanos());
             }

@@ -1,15 +1,9 @@
 package io.tierstream.client.writer;
 
-import io.tierstream.client.AppendCallback;
 import io.tierstream.protocol.codec.AttemptBackoff;
 import io.tierstream.protocol.codec.PackedValue;
-import io.tierstream.protocol.event.EventRecord;
-import io.tierstream.protocol.event.Header;
 import io.tierstream.protocol.message.AppendMessage.DictionaryOffered;
 import io.tierstream.protocol.model.Bytes;
-import io.tierstream.protocol.runtime.EventLoop;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**

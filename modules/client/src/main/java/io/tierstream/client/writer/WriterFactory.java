@@ -98,14 +98,7 @@ public final class WriterFactory {
                     ? new ChannelPool(cluster, maxBatchDelayNanos, timer)
                     : sharedChannels;
             return new StreamWriter(
-                    cluster,
-                    channels,
-                    router,
-                    slabPool,
-                    layout.stream(),
-                    getSegmentMap(layout),
-                    session,
-                    options);
+                    cluster, channels, router, slabPool, layout.stream(), getSegmentMap(layout), session, options);
         });
     }
 

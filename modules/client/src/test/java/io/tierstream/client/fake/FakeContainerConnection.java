@@ -7,21 +7,19 @@ import io.netty.buffer.ByteBufUtil;
 import io.tierstream.protocol.event.AppendBatch;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.event.PackedRecords;
-import io.tierstream.protocol.message.AppendMessage.DictionaryOffered;
-import io.tierstream.protocol.message.AppendMessage.SetDictionary;
-import io.tierstream.protocol.model.AppendTimes;
-import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.message.AppendMessage.Append;
 import io.tierstream.protocol.message.AppendMessage.AppendResult;
 import io.tierstream.protocol.message.AppendMessage.BatchPaced;
 import io.tierstream.protocol.message.AppendMessage.CloseWriter;
 import io.tierstream.protocol.message.AppendMessage.CompressedAppend;
+import io.tierstream.protocol.message.AppendMessage.DictionaryOffered;
 import io.tierstream.protocol.message.AppendMessage.Duplicates;
 import io.tierstream.protocol.message.AppendMessage.GetStamp;
 import io.tierstream.protocol.message.AppendMessage.OpenWriter;
 import io.tierstream.protocol.message.AppendMessage.Refusal;
 import io.tierstream.protocol.message.AppendMessage.ReportAppendTimes;
 import io.tierstream.protocol.message.AppendMessage.SegmentReady;
+import io.tierstream.protocol.message.AppendMessage.SetDictionary;
 import io.tierstream.protocol.message.AppendMessage.Stamp;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.ExpectCluster;
@@ -40,6 +38,7 @@ import io.tierstream.protocol.message.SegmentMessage.GetSuccessors;
 import io.tierstream.protocol.message.SegmentMessage.GetTailsAfterTime;
 import io.tierstream.protocol.message.SegmentMessage.SegmentList;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
@@ -177,7 +176,8 @@ final class FakeContainerConnection implements ConnectionHandler {
             byte[] record = ByteBufUtil.getBytes(buffer, recordIndex, EventRecord.getLength(buffer, recordIndex));
             if (EventRecord.isValuePacked(buffer, recordIndex)) {
                 cluster.packedEventCount++;
-                record = PackedRecords.unpackRecord(dictionaries.get(AppendBatch.getWriterHandle(buffer, index)), record);
+                record = PackedRecords.unpackRecord(
+                        dictionaries.get(AppendBatch.getWriterHandle(buffer, index)), record);
             }
             var event = new FakeSegment.StoredEvent(record, cluster.appendTimeMicros);
             duplicateCount += segment.storeEvent(session, sequence, cluster.getRoutingBytes(record), event) ? 1 : 0;

@@ -31,7 +31,11 @@ public final class RecordingWriter implements AppendCallback {
         int sequence = appended.size();
         appended.add(key + "=" + value);
         EncodedEvent event = session.getIntake()
-                .encodeEvent(Bytes.ofUtf8(key).getArray(), Bytes.ofUtf8(value).getArray(), EventRecord.NO_EVENT_TIME, List.of());
+                .encodeEvent(
+                        Bytes.ofUtf8(key).getArray(),
+                        Bytes.ofUtf8(value).getArray(),
+                        EventRecord.NO_EVENT_TIME,
+                        List.of());
         session.append(sequence, event, this, sequence);
     }
 

@@ -67,7 +67,8 @@ class BacklogTest {
 
     private void awaitDelivery(RecordingWriter writer) {
         fixture.world.runUntil(writer::isFullyAcknowledged, Duration.ofSeconds(2));
-        assertThat(FakeCluster.groupByKey(cluster.getStoredEvents())).isEqualTo(FakeCluster.groupByKey(writer.appended));
+        assertThat(FakeCluster.groupByKey(cluster.getStoredEvents()))
+                .isEqualTo(FakeCluster.groupByKey(writer.appended));
         fixture.checkNoLeaks();
     }
 }

@@ -40,7 +40,8 @@ class SlabQueueTest {
             }
         }
 
-        long heldBytes = slowEvents.stream().mapToLong(event -> event.slab.bytes.length).sum();
+        long heldBytes =
+                slowEvents.stream().mapToLong(event -> event.slab.bytes.length).sum();
         assertThat(heldBytes).isLessThan(3L * PENDING_BYTES);
     }
 
@@ -50,8 +51,8 @@ class SlabQueueTest {
     }
 
     private PendingEvent storeEvent(long pendingBytes) {
-        EncodedEvent source =
-                EncodedEvent.encodeEvent(new ValuePacker(1), null, new byte[1000], EventRecord.NO_EVENT_TIME, List.of());
+        EncodedEvent source = EncodedEvent.encodeEvent(
+                new ValuePacker(1), null, new byte[1000], EventRecord.NO_EVENT_TIME, List.of());
         PendingEvent event = slabs.storeRecord(source, pendingBytes);
         event.initialize(0, source.getLength(), source.getPlainLength(), (context, error) -> {}, 0);
         slabs.retainEvent(event);
