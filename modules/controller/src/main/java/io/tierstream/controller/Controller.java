@@ -1,5 +1,9 @@
 package io.tierstream.controller;
 
+import io.tierstream.controller.membership.PositionBarrier;
+import io.tierstream.protocol.message.ControllerMessage.StatePosition;
+import io.tierstream.protocol.message.ControllerMessage.PositionSaved;
+import io.tierstream.protocol.message.ControllerMessage.LogVerdict;
 import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.controller.membership.CatalogGate;
 import io.tierstream.controller.membership.FailureDetector;
@@ -83,6 +87,7 @@ public final class Controller {
     private final ConsensusLog log;
     private final RequestServer server;
     private final LossDeclarations declarations;
+    private final PositionBarrier positionBarrier;
     private ClusterView latestView;
     private @Nullable Leader leader;
 
@@ -119,6 +124,7 @@ public final class Controller {
         this.prober = new ReachabilityProber(loop, detector, agent.getNodeId());
         this.diskMonitor = new LogDiskMonitor(loop.getProblemRegistry());
         this.declarations = new LossDeclarations(agent::getStatePosition);
+        this.positionBarrier = new PositionBarrier(loop, state, detector);
         this.latestView = state.getView();
         this.containers = new ContainerClient(loop, latestView, prober);
         this.driver = new OperationDriver(loop, state, containers, this::submitFinishedPhase);
@@ -294,6 +300,7 @@ public final class Controller {
         leader = null;
         if (ended != null) {
             ended.close();
+            positionBarrier.failReplies();
         }
     }
 
@@ -363,8 +370,10 @@ public final class Controller {
             return guard.getRollback();
         }
         // Until the log has been applied, the view has the voters of the last snapshot.
-        String refusal =
-                log.getAwaitedCondition().isEmpty() ? describeQuorumLoss(nodeId) : log.declareVoterLost(nodeId);
+        String refusal = log.getAwaitedCondition().isEmpty() ? describeQuorumLoss(nodeId) : "";
+        if (refusal.isEmpty()) {
+            refusal = log.declareVoterLost(nodeId);
+        }
         if (refusal.isEmpty()) {
             declarations.addNode(nodeId);
         }
@@ -418,7 +427,7 @@ public final class Controller {
             if (answer != null) {
                 reply.accept(answer);
             } else if (leader != null) {
-                leader.handleRequest(request, deadline, reply);
+                leader.handleRequest(request, deadline, positionBarrier.wrapReply(request, reply));
             } else {
                 reply.accept(answerWithoutLeadership(request));
             }
@@ -427,6 +436,9 @@ public final class Controller {
         @Override
         public void onMessage(Connection connection, Message message) {
             detector.advanceClock(loop.getNanos());
+            if (message instanceof PositionSaved(StatePosition position)) {
+                positionBarrier.recordSave(connection, position);
+            }
             if (!(message instanceof Heartbeat heartbeat)) {
                 return;
             }
@@ -450,6 +462,7 @@ public final class Controller {
         @Override
         public void onClosed(Connection connection) {
             if (detector.removeConnection(connection)) {
+                positionBarrier.removeConnection(connection);
                 reconcileView();
             }
         }
@@ -459,13 +472,28 @@ public final class Controller {
         @Override
         public void applyEntry(byte[] bytes) {
             MetadataFormat.Entry entry = MetadataFormat.decode(MetadataFormat.Entry.class, bytes);
-            List<Message> results = new ArrayList<>();
-            for (Bytes command : entry.commands()) {
-                results.add(state.applyCommand(RecordCodec.decode(Command.class, command.getArray())));
-            }
+            List<Message> results = applyCommands(state, entry);
             if (leader != null) {
                 leader.onEntryApplied(entry.entryId(), results);
             }
+        }
+
+        @Override
+        public Supplier<LogVerdict> previewLog(byte @Nullable [] snapshot, List<byte[]> entries) {
+            var preview = new MetadataState(config.getVoterAddresses(), new MetadataState.Observer() {});
+            if (snapshot != null) {
+                preview.restoreSnapshot(snapshot);
+            }
+            entries.forEach(bytes -> applyCommands(preview, MetadataFormat.decode(MetadataFormat.Entry.class, bytes)));
+            return () -> new RollbackGuard(preview, detector, declarations).computeVerdict();
+        }
+
+        private static List<Message> applyCommands(MetadataState target, MetadataFormat.Entry entry) {
+            List<Message> results = new ArrayList<>();
+            for (Bytes command : entry.commands()) {
+                results.add(target.applyCommand(RecordCodec.decode(Command.class, command.getArray())));
+            }
+            return results;
         }
 
         @Override

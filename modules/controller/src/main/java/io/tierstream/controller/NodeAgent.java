@@ -1,5 +1,7 @@
 package io.tierstream.controller;
 
+import io.tierstream.protocol.message.ControllerMessage.SavePosition;
+import io.tierstream.protocol.message.ControllerMessage.PositionSaved;
 import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.controller.membership.FailureDetector;
 import io.tierstream.protocol.message.ControllerMessage.GetView;
@@ -93,6 +95,11 @@ public final class NodeAgent {
 
         /** The node saves {@code position}, and passes it to {@link NodeAgent#acceptPosition} after a restart. */
         default void onPositionChanged(StatePosition position) {}
+
+        /** Saves the latest position without delay, and then runs {@code callback} on any thread. */
+        default void flushPosition(Runnable callback) {
+            callback.run();
+        }
 
         /** Polled for each heartbeat. */
         List<ContainerStatus> getContainerStatuses();
@@ -526,6 +533,11 @@ public final class NodeAgent {
                 leaderRaftAddress = leaderAddress;
             } else if (message instanceof StatePosition position && acceptPosition(position)) {
                 listener.onPositionChanged(position);
+            } else if (message instanceof SavePosition(StatePosition position)) {
+                if (acceptPosition(position)) {
+                    listener.onPositionChanged(position);
+                }
+                listener.flushPosition(() -> loop.execute(() -> source.send(new PositionSaved(position))));
             } else if (message instanceof Failure failure && !failure.code().isRetryable()) {
                 handleRefusal(this, new Refusal(failure, source, loop.getNanos()));
             } else if (message instanceof Response response

@@ -90,6 +90,11 @@ public final class NodeAssembly {
         /** By this position, a later start shows whether the controller's log has been rolled back. */
         default void onPositionChanged(StatePosition position) {}
 
+        /** See {@link NodeAgent.Listener#flushPosition}. */
+        default void flushPosition(Runnable callback) {
+            callback.run();
+        }
+
         /** Precedes the first view on a store node. {@code bucketByEpoch} is {@link BucketGuard#openBucket}. */
         default void onBucketOpened(LongFunction<ObjectStore> bucketByEpoch) {}
 
@@ -412,6 +417,11 @@ public final class NodeAssembly {
         @Override
         public void onPositionChanged(StatePosition position) {
             listener.onPositionChanged(position);
+        }
+
+        @Override
+        public void flushPosition(Runnable callback) {
+            listener.flushPosition(callback);
         }
 
         @Override

@@ -449,6 +449,11 @@ public final class NodeProcess implements AutoCloseable {
         }
 
         @Override
+        public void flushPosition(Runnable callback) {
+            positionWriter.flushPosition(callback);
+        }
+
+        @Override
         public void onBucketOpened(LongFunction<ObjectStore> bucketByEpoch) {
             guardedBucket.complete(bucketByEpoch);
         }

@@ -1,5 +1,7 @@
 package io.tierstream.server;
 
+import java.util.concurrent.CompletableFuture;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.ControllerMessage.StatePosition;
@@ -26,6 +28,23 @@ class PositionWriterTest {
         }
 
         assertThat(loadPosition(file)).isEqualTo(position);
+    }
+
+    @Test
+    @Timeout(60)
+    void flushConfirmsOnlyASavedPosition(@TempDir Path directory) throws Exception {
+        Path file = directory.resolve("absent/position");
+        var position = new StatePosition(1, 2, 3);
+        var existedAtCallback = new CompletableFuture<Boolean>();
+        try (var writer = new PositionWriter(file)) {
+            writer.submitPosition(position);
+            writer.flushPosition(() -> existedAtCallback.complete(Files.exists(file)));
+            TimeUnit.MILLISECONDS.sleep(50); // Lets the first attempt fail.
+            Files.createDirectory(file.getParent());
+
+            assertThat(existedAtCallback.get()).isTrue();
+            assertThat(loadPosition(file)).isEqualTo(position);
+        }
     }
 
     private static StatePosition loadPosition(Path file) throws IOException {

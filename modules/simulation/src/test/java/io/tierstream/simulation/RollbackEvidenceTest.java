@@ -39,7 +39,6 @@ class RollbackEvidenceTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "unsaved-position-hides-old-log", message = LIST_DESCRIPTION)
     void oldLogListsNoStreamsIfThePowerCutFollowsTheCreationAtOnce() {
         assertListIsCurrentOrRefused(listStreamsOfOldLog(Duration.ZERO));
     }

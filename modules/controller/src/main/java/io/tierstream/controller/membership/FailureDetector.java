@@ -252,11 +252,20 @@ public final class FailureDetector {
      * long as it is alive. A delayed heartbeat of an ended process can therefore win only until it falls silent.
      */
     Map<Integer, NodeSession> selectLiveSessions(ClusterView view) {
+        return selectSessions(view, false);
+    }
+
+    /** Like {@link #selectLiveSessions}, with the voters that have not caught up. */
+    Map<Integer, NodeSession> selectWitnessSessions(ClusterView view) {
+        return selectSessions(view, true);
+    }
+
+    private Map<Integer, NodeSession> selectSessions(ClusterView view, boolean awaitingIncluded) {
         Map<Integer, NodeSession> selected = new TreeMap<>();
         for (NodeSession session : sessions.values()) {
             if (isLive(session)
                     && session.belongsTo(view)
-                    && session.heartbeat.awaited().isEmpty()) {
+                    && (awaitingIncluded || session.heartbeat.awaited().isEmpty())) {
                 selected.merge(session.getNode().nodeId(), session, (older, newer) -> {
                     boolean reconnected =
                             older.getNode().incarnation() == newer.getNode().incarnation();

@@ -1,5 +1,6 @@
 package io.tierstream.controller.membership;
 
+import io.tierstream.protocol.message.ControllerMessage.LogVerdict;
 import io.tierstream.controller.state.MetadataState;
 import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
 import io.tierstream.protocol.message.ControllerMessage.StatePosition;
@@ -47,6 +48,12 @@ public final class RollbackGuard {
                         .formatted(unheardIds);
     }
 
+    /** Returns whether a voter with this state could lead after the present declarations. */
+    public LogVerdict computeVerdict() {
+        findRollback();
+        return new LogVerdict(!rollback.isEmpty(), getAwaitedCondition());
+    }
+
     /** Returns whether no node contradicts the state. A voter that has just started first waits for the other nodes. */
     public boolean isStateConfirmed() {
         findRollback();
@@ -81,7 +88,7 @@ public final class RollbackGuard {
         if (declaredIds.isEmpty()) {
             return List.of();
         }
-        Set<Integer> heardIds = detector.selectLiveSessions(state.getView()).keySet();
+        Set<Integer> heardIds = detector.selectWitnessSessions(state.getView()).keySet();
         return state.getView().members().stream()
                 .filter(member -> member.state() != NodeState.LOST)
                 .map(member -> member.node().nodeId())
@@ -91,7 +98,7 @@ public final class RollbackGuard {
 
     /** Only one process counts for each node id, so that a copy of a running cluster does not stop the original. */
     private void findRollback() {
-        for (NodeSession session : detector.selectLiveSessions(state.getView()).values()) {
+        for (NodeSession session : detector.selectWitnessSessions(state.getView()).values()) {
             if (rollback.isEmpty() && !isKnown(session.heartbeat)) {
                 rollback =
                         ("the controller's log is an old copy: nodeId=%d has seen %s, but the log ends at %s. Start the voters from"

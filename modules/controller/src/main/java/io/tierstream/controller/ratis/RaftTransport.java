@@ -268,7 +268,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     }
 
     /** Requests the server's vote for itself with an empty log. It adopts {@code term}, and refuses the vote. */
-    private void adoptTerm(RaftServer.Division division, long term) {
+    void adoptTerm(RaftServer.Division division, long term) {
         try {
             division.getRaftServer()
                     .requestVote(RequestVoteRequestProto.newBuilder()

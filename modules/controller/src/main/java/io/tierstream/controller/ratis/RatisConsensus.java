@@ -82,6 +82,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
 
     private volatile @Nullable CommitIndexFile commitIndexFile;
     private volatile @Nullable LogFailureRecovery logFailure;
+    private volatile @Nullable LogPreview preview;
     private volatile @Nullable RaftServer server;
     private volatile RaftServer.@Nullable Division openDivision;
     private volatile @Nullable RaftCallHandler callHandler;
@@ -121,6 +122,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
     @Override
     public ConsensusLog openLog(EventLoop loop, ConsensusLog.Listener listener) {
         var bridge = new LoopBridge(loop, listener, config.nodeId());
+        preview = new LogPreview(listener, bridge);
         var reserve = new SpaceReserve(config.directory());
         logFailure = new LogFailureRecovery(
                 config.directory(),
@@ -173,6 +175,10 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
 
     private LogFailureRecovery getLogFailure() {
         return Objects.requireNonNull(logFailure);
+    }
+
+    private LogPreview getPreview() {
+        return Objects.requireNonNull(preview);
     }
 
     /** After a failed write, Ratis still has the entry in memory, and would acknowledge it when the leader sends it again. */
@@ -340,6 +346,13 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
             reopenRemovedServer(division, bridge);
             return;
         }
+        var _ = readIfWritable(division, () -> {
+            getPreview().refreshVerdict(division);
+            return true;
+        });
+        if (division.getInfo().getCurrentTerm() < recovery.getSkippedTerm()) {
+            transport.adoptTerm(division, recovery.getSkippedTerm());
+        }
         if (!recovery.isRecovered()) {
             Optional<VoterState> ownState = readIfWritable(division, () -> readOwnState(division));
             if (ownState.isEmpty()) {
@@ -458,7 +471,8 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                 lastEntry.getIndex(),
                 recovered,
                 RaftPeers.toVoters(configuration.getCurrentPeers()),
-                RaftPeers.toVoters(configuration.getPreviousPeers()));
+                RaftPeers.toVoters(configuration.getPreviousPeers()),
+                getPreview().findVerdict(lastEntry));
     }
 
     private void saveClusterId(String clusterId) {
@@ -541,7 +555,8 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
 
         @Override
         public String declareVoterLost(int nodeId) {
-            return recovery.declareLost(nodeId);
+            getPreview().requestVerdict(); // Another voter may need it, if this one has the most recent log.
+            return caughtUp ? "" : recovery.declareLost(nodeId);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.tierstream.controller.ratis;
 
+import io.tierstream.protocol.message.ControllerMessage.LogVerdict;
 import io.tierstream.protocol.message.ControllerMessage.VoterState;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.RaftVoter;
@@ -31,12 +32,18 @@ import org.jspecify.annotations.Nullable;
  * majority with it later. So without its answer, the recovered voters among the answers must intersect every majority, and
  * a barrier must commit: an entry that was appended after this process started, which makes such a majority harmless.
  *
+ * <p>A declaration counts only once the other nodes have accepted the most recent remaining log, since an election would make that
+ * log outrank the declared voter's.
+ *
  * <p>It may also have forgotten changes of the voters, so the rule applies to the configuration of the most recent log
  * among the answers, and to both sets of a joint one. A change commits on a majority of the voters that it replaces, so
  * answers that suffice for an outdated configuration reveal the next one, whose voters are asked in turn.
  */
 final class VoterRecovery {
     static final TermIndex NO_ENTRY = TermIndex.valueOf(0, RaftLog.INVALID_LOG_INDEX);
+
+    /** Exceeds the terms that a lost voter can have seen beyond the others. If it returns, equal terms would hide different entries. */
+    static final long SKIPPED_TERM_COUNT = 1L << 32;
 
     private final int nodeId;
     private final List<RaftVoter> configuredVoters;
@@ -50,6 +57,7 @@ final class VoterRecovery {
     private @Nullable TermIndex boundingEntry;
     private TermIndex barrierEntry = NO_ENTRY;
     private long boundingTerm;
+    private long skippedTerm;
     private long closedTerm;
     private boolean recovered;
 
@@ -112,19 +120,22 @@ final class VoterRecovery {
         }
     }
 
-    /** Returns why the voters would then lack a current log or a quorum, in which case nothing changes, or else an empty string. */
+    /** Returns why the voters would then lack a current log or a quorum, in which case no election follows, or else an empty string. */
     synchronized String declareLost(int voterId) {
         boolean added = lostIds.add(voterId);
         String refusal = recovered ? "" : describeMajorityLoss();
         if (refusal.isEmpty()) {
             refusal = describeQuorumLoss();
         }
-        if (refusal.isEmpty()) {
-            evaluateAnswers();
-        } else if (added) {
-            lostIds.remove(voterId);
+        if (!refusal.isEmpty()) {
+            if (added) {
+                lostIds.remove(voterId);
+            }
+            return refusal;
         }
-        return refusal;
+        evaluateAnswers();
+        LogVerdict verdict = findDecisiveVerdict();
+        return verdict.outdated() ? verdict.objection() : "";
     }
 
     /** Returns whether this voter's log has reached the bounding entry. It then stays recovered. */
@@ -140,6 +151,11 @@ final class VoterRecovery {
     /** Returns the smallest term whose leader this voter may follow, or {@code Long.MAX_VALUE} while it knows none. */
     synchronized long getMinLeaderTerm() {
         return boundingEntry == null ? Long.MAX_VALUE : boundingTerm;
+    }
+
+    /** Returns the term that this voter must adopt after a declaration, since elections would take too long to reach it, or 0. */
+    synchronized long getSkippedTerm() {
+        return skippedTerm;
     }
 
     /** Returns whether this voter may support a candidate, which may be itself. A pre-vote binds nobody to its term. */
@@ -182,6 +198,10 @@ final class VoterRecovery {
         if (!findDisagreeingIds().isEmpty()) {
             return "controller voter %d has found no log, and nodes %s have other controller.voters; make the settings equal to found a cluster, or list a current voter to join one"
                     .formatted(nodeId, findDisagreeingIds());
+        }
+        String objection = findDecisiveVerdict().objection();
+        if (!objection.isEmpty()) {
+            return objection;
         }
         List<Integer> silentIds = boundingEntry != null ? findUndeclaredIds() : findSilentIds(voters);
         return silentIds.isEmpty() && !describeMajorityLoss().isEmpty()
@@ -237,6 +257,10 @@ final class VoterRecovery {
                 boundingTerm = findAnswers(getAllVoters())
                         .mapToLong(VoterState::term)
                         .reduce(barrierEntry.getTerm(), Math::max);
+                if (barrierEntry.equals(NO_ENTRY) && hasLostVoter(getAllVoters())) {
+                    boundingTerm += SKIPPED_TERM_COUNT;
+                    skippedTerm = boundingTerm;
+                }
             }
             // Each sufficient set gives a valid bound. An earlier one may name an uncommitted entry that has been lost.
             if (boundingEntry == null || lastEntry.compareTo(boundingEntry) < 0) {
@@ -259,7 +283,38 @@ final class VoterRecovery {
 
     private boolean areAnswersComplete(List<RaftVoter> voters) {
         return (areAllLogsEmpty() && findAnswers(voters).count() == voters.size())
-                || (findSilentIds(voters).isEmpty() && !isMajorityMissing(voters));
+                || (areRemainingVotersKnown(voters)
+                        && (!hasLostVoter(voters) || findLatestVerdict().equals(LogVerdict.CURRENT)));
+    }
+
+    private boolean areRemainingVotersKnown(List<RaftVoter> voters) {
+        return findSilentIds(voters).isEmpty() && !isMajorityMissing(voters);
+    }
+
+    private boolean hasLostVoter(List<RaftVoter> voters) {
+        return getIds(voters).stream().anyMatch(this::isLost);
+    }
+
+    /** Returns {@link #findLatestVerdict} if only that keeps a declaration from taking effect, and otherwise no objection. */
+    private LogVerdict findDecisiveVerdict() {
+        return !recovered
+                        && hasLostVoter(getAllVoters())
+                        && getVoterSets().stream().allMatch(this::areRemainingVotersKnown)
+                ? findLatestVerdict()
+                : LogVerdict.CURRENT;
+    }
+
+    /** Returns the verdict on the most recent log of the voters that are not lost. Of equal logs, an accepted one counts. */
+    private LogVerdict findLatestVerdict() {
+        return findAnswers(getAllVoters())
+                .filter(state -> !isLost(state.nodeId()))
+                .max(Comparator.comparing(VoterRecovery::getLastEntry)
+                        .thenComparing(state -> LogVerdict.CURRENT.equals(state.verdict()))
+                        .thenComparing(state -> state.verdict() != null))
+                .map(VoterState::verdict)
+                .orElseGet(() -> new LogVerdict(
+                        false,
+                        "the voter with the most recent log has not received the declaration; repeat 'tierstream cluster declare-lost NODE_ID'"));
     }
 
     /** An entry can have committed on the lost and empty voters alone. */

@@ -1,5 +1,6 @@
 package io.tierstream.controller.ratis;
 
+import io.tierstream.protocol.message.ControllerMessage.LogVerdict;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.RaftVoter;
@@ -40,6 +41,9 @@ final class RatisCluster implements AutoCloseable {
     private static final int SNAPSHOT_INTERVAL_ENTRIES = 20;
 
     final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+    /** An entry that another node has seen, so that a log without it is outdated. */
+    volatile String witnessedEntry = "";
+
     private final Path directory;
     private final Map<Integer, Address> addresses = new TreeMap<>();
     private final Map<Integer, Address> standbyAddresses = new TreeMap<>();
@@ -88,6 +92,16 @@ final class RatisCluster implements AutoCloseable {
             restored = true;
             entries.clear();
             entries.addAll(List.of(new String(snapshot, StandardCharsets.UTF_8).split(",")));
+        }
+
+        @Override
+        public Supplier<LogVerdict> previewLog(byte[] snapshot, List<byte[]> laterEntries) {
+            List<String> texts = Stream.concat(Stream.ofNullable(snapshot), laterEntries.stream())
+                    .flatMap(bytes -> Arrays.stream(new String(bytes, StandardCharsets.UTF_8).split(",")))
+                    .toList();
+            return () -> witnessedEntry.isEmpty() || texts.contains(witnessedEntry)
+                    ? LogVerdict.CURRENT
+                    : new LogVerdict(true, "the log lacks " + witnessedEntry);
         }
 
         void runOnLoop(Consumer<ConsensusLog> action) {

@@ -162,10 +162,51 @@ class RatisConsensusTest {
         cluster.awaitEntries(List.of("a", "b", "c"));
     }
 
-    /** No voter proposes after the declaration, like a controller whose guard refuses the elected log. */
     @Test
-    @ExpectedFailure(bug = "refused-declaration-overwrites-log", message = "the entries of the declared voter")
-    void declaredVoterKeepsItsCommittedEntryIfTheOthersHaveProposedNothing() throws IOException {
+    void declaredVoterKeepsItsCommittedEntryIfANodeHasSeenIt() throws IOException {
+        declareOnlyHolderLost("b");
+        awaitCondition(2, "the log lacks b");
+        awaitCondition(3, "the log lacks b");
+        cluster.getVoter(2).runOnLoop(log -> assertThat(log.declareVoterLost(1)).isEqualTo("the log lacks b"));
+        assertNoLeaderIsElected();
+
+        cluster.startVoters(1);
+        cluster.commitEntries("c", "d");
+
+        cluster.awaitEntries(List.of("a", "b", "c", "d"));
+    }
+
+    /** The old disk has forgotten the term of the lost entry, so an election could use that term again. */
+    @Test
+    void declaredVoterReturnsWithTheLogOfTheOthersIfNoNodeHasSeenItsEntry() throws IOException {
+        declareOnlyHolderLost("");
+        cluster.commitEntries("c");
+
+        cluster.startVoters(1);
+        cluster.commitEntries("d");
+
+        cluster.awaitEntries(List.of("a", "c", "d"));
+    }
+
+    @Test
+    void declarationAcceptsALogWhoseWitnessedEntryFollowsItsSnapshot() throws IOException {
+        startCluster("a");
+        cluster.commitUntilSnapshot(1);
+        cluster.stopVoters(2);
+        cluster.commitEntries("b");
+        cluster.stopVoters(1, 3);
+        cluster.witnessedEntry = "b";
+        cluster.startVoters(1, 2);
+        awaitCondition(2, "until voters [3] answer");
+
+        IntStream.of(1, 2).forEach(id -> cluster.getVoter(id).runOnLoop(log -> log.declareVoterLost(3)));
+
+        cluster.commitEntries("c");
+        assertThat(cluster.awaitLeader().entries).endsWith("b", "c");
+    }
+
+    /** Only voter 1 has the committed entry {@code b}, since voter 2 has an old disk and voter 3 lags. */
+    private void declareOnlyHolderLost(String witnessedEntry) throws IOException {
         startCluster("a");
         cluster.stopAllVoters();
         Path backup = directory.resolve("backup");
@@ -180,15 +221,8 @@ class RatisConsensusTest {
         cluster.startVoters(2, 3);
         awaitCondition(2, "until voters [1] answer");
         awaitCondition(3, "until voters [1] answer");
+        cluster.witnessedEntry = witnessedEntry;
         IntStream.of(2, 3).forEach(id -> cluster.getVoter(id).runOnLoop(log -> log.declareVoterLost(1)));
-        cluster.awaitLeader();
-
-        cluster.startVoters(1);
-        cluster.commitEntries("c", "d");
-
-        List<String> entries = cluster.getVoter(1).entries;
-        cluster.waitUntil("voter 1 applies the last entry", () -> entries.contains("d"));
-        assertThat(entries).as("the entries of the declared voter").containsExactly("a", "b", "c", "d");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tierstream.controller.ratis;
 
+import io.tierstream.protocol.message.ControllerMessage.LogVerdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.ControllerMessage.VoterState;
@@ -73,7 +74,7 @@ class VoterRecoveryTest {
         recovery.recordState(createState(3, 1, 1, 10, false, THREE));
 
         assertThat(recovery.declareLost(2)).isEmpty();
-        assertThat(recovery.maySupport(2, TermIndex.valueOf(1, 10), false)).isTrue();
+        assertThat(recovery.maySupport(2 + VoterRecovery.SKIPPED_TERM_COUNT, TermIndex.valueOf(1, 10), false)).isTrue();
     }
 
     @Test
@@ -85,6 +86,37 @@ class VoterRecoveryTest {
         assertThat(voter.declareLost(5)).isEmpty();
 
         assertThat(voter.isRecovered()).isTrue();
+    }
+
+    @Test
+    void declarationTakesEffectOnlyOnceTheMostRecentLogIsAccepted() {
+        recovery.recordState(createState(1, 1, 1, 9, false, THREE));
+        recovery.recordState(new VoterState(2, 1, 1, 10, false, THREE, List.of(), null));
+        assertThat(recovery.declareLost(3)).isEmpty();
+        assertThat(recovery.getAwaitedCondition()).contains("has not received the declaration");
+
+        recovery.recordState(new VoterState(2, 1, 1, 10, false, THREE, List.of(), new LogVerdict(false, "unheard")));
+        assertThat(recovery.declareLost(3)).isEmpty();
+        assertThat(recovery.getAwaitedCondition()).isEqualTo("unheard");
+
+        recovery.recordState(new VoterState(2, 1, 1, 10, false, THREE, List.of(), new LogVerdict(true, "old copy")));
+        assertThat(recovery.declareLost(3)).isEqualTo("old copy");
+        assertThat(recovery.maySupport(2, TermIndex.valueOf(1, 10), true)).isFalse();
+
+        recovery.recordState(createState(2, 1, 1, 10, false, THREE));
+        assertThat(recovery.maySupport(2, TermIndex.valueOf(1, 10), true)).isTrue();
+    }
+
+    @Test
+    void laggingLogDoesNotRefuseADeclarationAndTermsOfTheLostVoterAreSkipped() {
+        recovery.recordState(new VoterState(1, 1, 1, 9, false, THREE, List.of(), new LogVerdict(true, "old copy")));
+        recovery.recordState(createState(2, 1, 1, 10, false, THREE));
+
+        assertThat(recovery.declareLost(3)).isEmpty();
+
+        assertThat(recovery.maySupport(1000, TermIndex.valueOf(1, 10), false)).isFalse();
+        assertThat(recovery.maySupport(recovery.getSkippedTerm() + 1, TermIndex.valueOf(1, 10), false))
+                .isTrue();
     }
 
     @Test
@@ -191,8 +223,8 @@ class VoterRecoveryTest {
     @Test
     void jointConfigurationNeedsAnswersFromBothSets() {
         recovery.recordState(createState(1, 1, 1, 5, false, THREE));
-        recovery.recordState(new VoterState(2, 1, 1, 9, true, createVoters(1, 2, 4), THREE));
-        recovery.recordState(new VoterState(4, 1, 1, 9, true, createVoters(1, 2, 4), THREE));
+        recovery.recordState(new VoterState(2, 1, 1, 9, true, createVoters(1, 2, 4), THREE, null));
+        recovery.recordState(new VoterState(4, 1, 1, 9, true, createVoters(1, 2, 4), THREE, null));
         assertThat(recovery.getAwaitedCondition()).contains("until voters [3] answer");
 
         recovery.recordState(createState(3, 1, 1, 5, true, THREE));
@@ -239,6 +271,6 @@ class VoterRecoveryTest {
 
     private static VoterState createState(
             int nodeId, long term, long lastEntryTerm, long lastEntryIndex, boolean recovered, List<RaftVoter> voters) {
-        return new VoterState(nodeId, term, lastEntryTerm, lastEntryIndex, recovered, voters, List.of());
+        return new VoterState(nodeId, term, lastEntryTerm, lastEntryIndex, recovered, voters, List.of(), LogVerdict.CURRENT);
     }
 }

@@ -1,5 +1,6 @@
 package io.tierstream.protocol.runtime;
 
+import io.tierstream.protocol.message.ControllerMessage.LogVerdict;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.RaftVoter;
 import java.util.List;
@@ -45,9 +46,11 @@ public interface ConsensusLog {
     default void addRecoverySource(Address address) {}
 
     /**
-     * Stops waiting for the data of a voter, on an operator's command. Has no effect while there is a leader.
+     * Stops waiting for the data of a voter, on an operator's command. Has no effect while there is a leader. It takes effect once
+     * {@link Listener#previewLog} has accepted the most recent remaining log, since an election would outrank the declared voter's.
      *
-     * @return an empty string, or the refusal if the lost and empty voters together would be a majority, or the others no quorum
+     * @return an empty string, or the refusal if the lost and empty voters together would be a majority, the others no quorum, or
+     *     their logs are outdated
      */
     default String declareVoterLost(int nodeId) {
         return "";
@@ -96,6 +99,14 @@ public interface ConsensusLog {
 
         /** Replaces the state with a later one. Never called on a leader. */
         void restoreSnapshot(byte[] snapshot);
+
+        /**
+         * Receives the whole log, committed or not, after a declaration of loss. Unlike the other callbacks it runs on any thread, and
+         * must not change the state. The result is polled on the loop until the log changes.
+         */
+        default Supplier<LogVerdict> previewLog(byte @Nullable [] snapshot, List<byte[]> entries) {
+            return () -> LogVerdict.CURRENT;
+        }
     }
 
     /** Opens the log of one voter. */

@@ -109,6 +109,8 @@ public final class AccessRules {
             GroupMessage.Assignment.class,
             ControllerMessage.Redirect.class,
             ControllerMessage.StatePosition.class,
+            ControllerMessage.SavePosition.class,
+            ControllerMessage.PositionSaved.class,
             ControllerMessage.LeaderRaftAddress.class,
             ControllerMessage.Heartbeat.class,
             ControllerMessage.View.class,

@@ -90,6 +90,14 @@ public sealed interface ControllerMessage extends Message {
         }
     }
 
+    /** Asks a node to save {@code position} at once. It replies with {@link PositionSaved}. */
+    @TypeId(1170)
+    record SavePosition(StatePosition position) implements ControllerMessage {}
+
+    /** The node's disk has {@code position} or a later one. */
+    @TypeId(1171)
+    record PositionSaved(StatePosition position) implements ControllerMessage {}
+
     /** The leader's reply to a heartbeat with an awaited condition, whose sender may know none of the current voters. */
     @TypeId(724)
     record LeaderRaftAddress(Address address) implements ControllerMessage {}
@@ -395,6 +403,7 @@ public sealed interface ControllerMessage extends Message {
      * @param recovered whether the voter has established, since its start, that its disk has lost nothing that matters
      * @param voters the latest configuration in its log, committed or not; its settings while the log is empty
      * @param previousVoters not empty while that configuration is a joint one, which also needs a majority of these
+     * @param verdict null unless the log has been checked for a declaration of loss, and has not changed since
      */
     @TypeId(152)
     record VoterState(
@@ -404,6 +413,17 @@ public sealed interface ControllerMessage extends Message {
             long lastEntryIndex,
             boolean recovered,
             List<RaftVoter> voters,
-            List<RaftVoter> previousVoters)
+            List<RaftVoter> previousVoters,
+            @Nullable LogVerdict verdict)
             implements ControllerMessage {}
+
+    /**
+     * Whether the other nodes would let a voter lead with its whole log, committed or not.
+     *
+     * @param outdated whether a node has seen a later state
+     * @param objection that evidence, the nodes that are awaited, or an empty string
+     */
+    record LogVerdict(boolean outdated, String objection) {
+        public static final LogVerdict CURRENT = new LogVerdict(false, "");
+    }
 }

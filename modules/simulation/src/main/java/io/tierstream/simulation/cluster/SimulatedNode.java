@@ -30,6 +30,8 @@ public final class SimulatedNode {
     /** The longest time for which a real node keeps a position only in memory. */
     private static final long POSITION_SAVE_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
+    private static final long POSITION_SYNC_NANOS = Duration.ofMillis(2).toNanos();
+
     private final SimulatedWorld world;
     private final int nodeId;
     private final ClusterConfig config;
@@ -193,6 +195,8 @@ public final class SimulatedNode {
     }
 
     private final class AssemblyListener implements NodeAssembly.Listener {
+        private @Nullable StatePosition latestPosition;
+
         @Override
         public void onClusterJoined(String clusterId) {
             savedClusterId = clusterId;
@@ -205,10 +209,24 @@ public final class SimulatedNode {
 
         @Override
         public void onPositionChanged(StatePosition position) {
+            latestPosition = position;
+            savePosition(POSITION_SAVE_DELAY_NANOS, () -> {});
+        }
+
+        @Override
+        public void flushPosition(Runnable callback) {
+            savePosition(POSITION_SYNC_NANOS, callback);
+        }
+
+        private void savePosition(long delayNanos, Runnable callback) {
             SimulatedProcess process = getProcess();
-            world.schedule(POSITION_SAVE_DELAY_NANOS, () -> {
+            StatePosition position = latestPosition;
+            world.schedule(delayNanos, () -> {
                 if (process.isAlive()) {
-                    savedPosition = position;
+                    if (position != null && position.isAfter(savedPosition)) {
+                        savedPosition = position;
+                    }
+                    callback.run();
                 }
             });
         }

@@ -1,0 +1,139 @@
+package io.tierstream.controller.membership;
+
+import io.tierstream.controller.state.MetadataState;
+import io.tierstream.controller.state.Proposer;
+import io.tierstream.protocol.message.ControllerMessage.ChangeVoters;
+import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
+import io.tierstream.protocol.message.ControllerMessage.CreateStream;
+import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
+import io.tierstream.protocol.message.ControllerMessage.RemoveNode;
+import io.tierstream.protocol.message.ControllerMessage.SavePosition;
+import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
+import io.tierstream.protocol.message.ControllerMessage.SetNodeDraining;
+import io.tierstream.protocol.message.ControllerMessage.StatePosition;
+import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
+import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
+import io.tierstream.protocol.message.SecurityMessage.CreateToken;
+import io.tierstream.protocol.message.SecurityMessage.RevokeToken;
+import io.tierstream.protocol.message.ClockMessage.ConfirmClocks;
+import io.tierstream.protocol.message.RestoreMessage.FinishRestore;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Timer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delays the confirmation of an administrative change until every live node has saved a position after it, so that each of them
+ * makes a {@link RollbackGuard} refuse a log without the change. One round runs at a time, and the confirmations that arrive
+ * meanwhile share the next. Confined to its event loop.
+ */
+public final class PositionBarrier {
+    /** A node that needs longer is not awaited again until it has answered, so a hung disk delays one round. */
+    private static final long SAVE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final EventLoop loop;
+    private final MetadataState state;
+    private final FailureDetector detector;
+    private final Map<Connection, StatePosition> unansweredPositions = new HashMap<>();
+    private final Set<Connection> awaitedConnections = new HashSet<>();
+    private final List<Confirmation> round = new ArrayList<>();
+    private final List<Confirmation> queue = new ArrayList<>();
+    private @Nullable Timer roundTimer;
+
+    private record Confirmation(Consumer<Message> reply, Message result) {}
+
+    public PositionBarrier(EventLoop loop, MetadataState state, FailureDetector detector) {
+        this.loop = loop;
+        this.state = state;
+        this.detector = detector;
+    }
+
+    /** Returns the callback for a leader's result of {@code request}. */
+    public Consumer<Message> wrapReply(Message request, Consumer<Message> reply) {
+        if (!isAdministrativeChange(request)) {
+            return reply;
+        }
+        return result -> {
+            if (result instanceof Failure) {
+                reply.accept(result);
+            } else {
+                queue.add(new Confirmation(reply, result));
+                if (round.isEmpty()) {
+                    startRound();
+                }
+            }
+        };
+    }
+
+    public void recordSave(Connection connection, StatePosition position) {
+        if (position.equals(unansweredPositions.get(connection))) {
+            removeConnection(connection);
+        }
+    }
+
+    public void removeConnection(Connection connection) {
+        unansweredPositions.remove(connection);
+        if (awaitedConnections.remove(connection) && awaitedConnections.isEmpty()) {
+            finishRound();
+        }
+    }
+
+    /** Ends a leadership. The clients repeat their requests on the next leader. */
+    public void failReplies() {
+        List<Confirmation> unconfirmed = endRound();
+        unconfirmed.addAll(queue);
+        queue.clear();
+        unconfirmed.forEach(confirmation -> confirmation.reply.accept(Proposer.createNotLeaderFailure()));
+    }
+
+    private void startRound() {
+        round.addAll(queue);
+        queue.clear();
+        StatePosition position = state.getLeaderships().getPosition();
+        for (NodeSession session : detector.selectWitnessSessions(state.getView()).values()) {
+            if (position != null && !session.heartbeat.clusterId().isEmpty()
+                    && unansweredPositions.putIfAbsent(session.connection, position) == null) {
+                awaitedConnections.add(session.connection);
+                session.connection.send(new SavePosition(position));
+            }
+        }
+        roundTimer = loop.schedule(awaitedConnections.isEmpty() ? 0 : SAVE_TIMEOUT_NANOS, this::finishRound);
+    }
+
+    private void finishRound() {
+        endRound().forEach(confirmation -> confirmation.reply.accept(confirmation.result));
+        if (!queue.isEmpty()) {
+            startRound();
+        }
+    }
+
+    private List<Confirmation> endRound() {
+        if (roundTimer != null) {
+            roundTimer.cancel();
+            roundTimer = null;
+        }
+        awaitedConnections.clear();
+        List<Confirmation> ended = new ArrayList<>(round);
+        round.clear();
+        return ended;
+    }
+
+    private static boolean isAdministrativeChange(Message request) {
+        return switch (request) {
+            case CreateStream _, ScaleStream _, ConfigureStream _, TruncateStream _, DeleteStream _ -> true;
+            case CreateToken _, RevokeToken _, ConfirmClocks _, FinishRestore _ -> true;
+            case DeclareNodeLost _, SetNodeDraining _, RemoveNode _, ChangeVoters _ -> true;
+            default -> false;
+        };
+    }
+}
