@@ -258,8 +258,9 @@ final class VoterRecovery {
                         .mapToLong(VoterState::term)
                         .reduce(barrierEntry.getTerm(), Math::max);
                 if (barrierEntry.equals(NO_ENTRY) && hasLostVoter(getAllVoters())) {
-                    boundingTerm += SKIPPED_TERM_COUNT;
-                    skippedTerm = boundingTerm;
+                    // All voters compute the same, since an inactive one cannot tell a candidate a greater term.
+                    skippedTerm = (lastEntry.getTerm() / SKIPPED_TERM_COUNT + 1) * SKIPPED_TERM_COUNT;
+                    boundingTerm = Math.max(boundingTerm, skippedTerm);
                 }
             }
             // Each sufficient set gives a valid bound. An earlier one may name an uncommitted entry that has been lost.

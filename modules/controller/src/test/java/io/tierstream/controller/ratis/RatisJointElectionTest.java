@@ -1,5 +1,6 @@
 package io.tierstream.controller.ratis;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.ControllerMessage.RaftMethod;
@@ -105,9 +106,13 @@ class RatisJointElectionTest {
     }
 
     private void startWithEntries(int nodeId, int entryCount) throws IOException {
-        int peerId = nodeId == 2 ? 3 : 2;
-        VoterNetwork peer = startScriptedVoter(peerId);
-        startNode(nodeId, nodeId == 4 ? List.of(3) : List.of());
+        List<VoterNetwork> peers = new ArrayList<>();
+        for (int peerId = 2; peerId <= 3; peerId++) {
+            if (peerId != nodeId) {
+                peers.add(startScriptedVoter(peerId));
+            }
+        }
+        startNode(nodeId, List.of());
         List<LogEntryProto> entries = List.of(
                 cluster.createConfiguration(TermIndex.valueOf(TERM, 0), List.of(1, 2, 3), List.of()),
                 cluster.createConfiguration(TermIndex.valueOf(TERM, 1), List.of(1, 2, 4), List.of(1, 2, 3)),
@@ -124,7 +129,7 @@ class RatisJointElectionTest {
                 () -> leader.sendCall(cluster.getAddress(nodeId), RaftMethod.APPEND_ENTRIES, request)
                                 .join()
                         instanceof RaftReply);
-        peer.close();
+        peers.forEach(VoterNetwork::close);
     }
 
     /** Returns whether voter 2 grants its vote. */
