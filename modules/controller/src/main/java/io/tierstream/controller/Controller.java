@@ -1,14 +1,11 @@
 package io.tierstream.controller;
 
-import io.tierstream.controller.membership.PositionBarrier;
-import io.tierstream.protocol.message.ControllerMessage.StatePosition;
-import io.tierstream.protocol.message.ControllerMessage.PositionSaved;
-import io.tierstream.protocol.message.ControllerMessage.LogVerdict;
 import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.controller.membership.CatalogGate;
 import io.tierstream.controller.membership.FailureDetector;
 import io.tierstream.controller.membership.FenceRelay;
 import io.tierstream.controller.membership.LossDeclarations;
+import io.tierstream.controller.membership.PositionBarrier;
 import io.tierstream.controller.membership.ProbationTracker;
 import io.tierstream.controller.membership.ReachabilityProber;
 import io.tierstream.controller.membership.RollbackGuard;
@@ -28,7 +25,10 @@ import io.tierstream.protocol.message.ControllerMessage.GetView;
 import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
 import io.tierstream.protocol.message.ControllerMessage.LeaderRaftAddress;
 import io.tierstream.protocol.message.ControllerMessage.LeaderlessLayout;
+import io.tierstream.protocol.message.ControllerMessage.LogVerdict;
+import io.tierstream.protocol.message.ControllerMessage.PositionSaved;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
+import io.tierstream.protocol.message.ControllerMessage.StatePosition;
 import io.tierstream.protocol.message.ControllerMessage.View;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.ExpectCluster;

@@ -1,14 +1,14 @@
 package io.tierstream.controller;
 
-import io.tierstream.protocol.message.ControllerMessage.SavePosition;
-import io.tierstream.protocol.message.ControllerMessage.PositionSaved;
 import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.controller.membership.FailureDetector;
 import io.tierstream.protocol.message.ControllerMessage.GetView;
 import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
 import io.tierstream.protocol.message.ControllerMessage.LeaderRaftAddress;
+import io.tierstream.protocol.message.ControllerMessage.PositionSaved;
 import io.tierstream.protocol.message.ControllerMessage.Probation;
 import io.tierstream.protocol.message.ControllerMessage.Redirect;
+import io.tierstream.protocol.message.ControllerMessage.SavePosition;
 import io.tierstream.protocol.message.ControllerMessage.StatePosition;
 import io.tierstream.protocol.message.ControllerMessage.View;
 import io.tierstream.protocol.message.FenceMessage.FenceReport;

@@ -1,15 +1,15 @@
 package io.tierstream.server;
 
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.ArrayList;
-import java.util.List;
 import io.tierstream.controller.ratis.ChecksummedFile;
 import io.tierstream.controller.state.MetadataFormat;
 import io.tierstream.protocol.message.ControllerMessage.StatePosition;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package io.tierstream.server;
 
-import java.util.concurrent.CompletableFuture;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.ControllerMessage.StatePosition;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;

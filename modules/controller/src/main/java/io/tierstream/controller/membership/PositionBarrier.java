@@ -2,6 +2,7 @@ package io.tierstream.controller.membership;
 
 import io.tierstream.controller.state.MetadataState;
 import io.tierstream.controller.state.Proposer;
+import io.tierstream.protocol.message.ClockMessage.ConfirmClocks;
 import io.tierstream.protocol.message.ControllerMessage.ChangeVoters;
 import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
@@ -11,14 +12,13 @@ import io.tierstream.protocol.message.ControllerMessage.SavePosition;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
 import io.tierstream.protocol.message.ControllerMessage.SetNodeDraining;
 import io.tierstream.protocol.message.ControllerMessage.StatePosition;
-import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
+import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.RestoreMessage.FinishRestore;
 import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
+import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
 import io.tierstream.protocol.message.SecurityMessage.CreateToken;
 import io.tierstream.protocol.message.SecurityMessage.RevokeToken;
-import io.tierstream.protocol.message.ClockMessage.ConfirmClocks;
-import io.tierstream.protocol.message.RestoreMessage.FinishRestore;
-import io.tierstream.protocol.message.Message.Failure;
-import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Timer;
@@ -100,8 +100,10 @@ public final class PositionBarrier {
         round.addAll(queue);
         queue.clear();
         StatePosition position = state.getLeaderships().getPosition();
-        for (NodeSession session : detector.selectWitnessSessions(state.getView()).values()) {
-            if (position != null && !session.heartbeat.clusterId().isEmpty()
+        for (NodeSession session :
+                detector.selectWitnessSessions(state.getView()).values()) {
+            if (position != null
+                    && !session.heartbeat.clusterId().isEmpty()
                     && unansweredPositions.putIfAbsent(session.connection, position) == null) {
                 awaitedConnections.add(session.connection);
                 session.connection.send(new SavePosition(position));

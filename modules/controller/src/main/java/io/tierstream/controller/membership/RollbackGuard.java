@@ -1,8 +1,8 @@
 package io.tierstream.controller.membership;
 
-import io.tierstream.protocol.message.ControllerMessage.LogVerdict;
 import io.tierstream.controller.state.MetadataState;
 import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
+import io.tierstream.protocol.message.ControllerMessage.LogVerdict;
 import io.tierstream.protocol.message.ControllerMessage.StatePosition;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
@@ -98,7 +98,8 @@ public final class RollbackGuard {
 
     /** Only one process counts for each node id, so that a copy of a running cluster does not stop the original. */
     private void findRollback() {
-        for (NodeSession session : detector.selectWitnessSessions(state.getView()).values()) {
+        for (NodeSession session :
+                detector.selectWitnessSessions(state.getView()).values()) {
             if (rollback.isEmpty() && !isKnown(session.heartbeat)) {
                 rollback =
                         ("the controller's log is an old copy: nodeId=%d has seen %s, but the log ends at %s. Start the voters from"

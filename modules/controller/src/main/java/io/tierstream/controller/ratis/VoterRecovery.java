@@ -313,9 +313,10 @@ final class VoterRecovery {
                         .thenComparing(state -> LogVerdict.CURRENT.equals(state.verdict()))
                         .thenComparing(state -> state.verdict() != null))
                 .map(VoterState::verdict)
-                .orElseGet(() -> new LogVerdict(
-                        false,
-                        "the voter with the most recent log has not received the declaration; repeat 'tierstream cluster declare-lost NODE_ID'"));
+                .orElseGet(
+                        () -> new LogVerdict(
+                                false,
+                                "the voter with the most recent log has not received the declaration; repeat 'tierstream cluster declare-lost NODE_ID'"));
     }
 
     /** An entry can have committed on the lost and empty voters alone. */

@@ -1,6 +1,5 @@
 package io.tierstream.controller.ratis;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.ControllerMessage.RaftMethod;
@@ -9,6 +8,7 @@ import io.tierstream.protocol.message.ControllerMessage.VoterState;
 import io.tierstream.protocol.model.Address;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

@@ -1,8 +1,8 @@
 package io.tierstream.controller.ratis;
 
-import io.tierstream.protocol.message.ControllerMessage.LogVerdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.protocol.message.ControllerMessage.LogVerdict;
 import io.tierstream.protocol.message.ControllerMessage.VoterState;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.RaftVoter;
@@ -74,7 +74,8 @@ class VoterRecoveryTest {
         recovery.recordState(createState(3, 1, 1, 10, false, THREE));
 
         assertThat(recovery.declareLost(2)).isEmpty();
-        assertThat(recovery.maySupport(2 + VoterRecovery.SKIPPED_TERM_COUNT, TermIndex.valueOf(1, 10), false)).isTrue();
+        assertThat(recovery.maySupport(2 + VoterRecovery.SKIPPED_TERM_COUNT, TermIndex.valueOf(1, 10), false))
+                .isTrue();
     }
 
     @Test
@@ -271,6 +272,7 @@ class VoterRecoveryTest {
 
     private static VoterState createState(
             int nodeId, long term, long lastEntryTerm, long lastEntryIndex, boolean recovered, List<RaftVoter> voters) {
-        return new VoterState(nodeId, term, lastEntryTerm, lastEntryIndex, recovered, voters, List.of(), LogVerdict.CURRENT);
+        return new VoterState(
+                nodeId, term, lastEntryTerm, lastEntryIndex, recovered, voters, List.of(), LogVerdict.CURRENT);
     }
 }
