@@ -3,6 +3,7 @@ package io.tierstream.cli;
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.Report;
+import io.tierstream.bench.payload.PayloadFile;
 import io.tierstream.bench.payload.PayloadFormat;
 import io.tierstream.cli.bench.LocalBenchCluster;
 import io.tierstream.cli.bench.RemoteBenchCluster;
@@ -41,6 +42,13 @@ abstract class ScenarioCommand implements Callable<Integer> {
             paramLabel = "random|telemetry|logs|alternating",
             description = "Random values are incompressible, and the others are JSON. Default: ${DEFAULT-VALUE}.")
     PayloadFormat payloadFormat = PayloadFormat.RANDOM;
+
+    @Option(
+            names = "--payload-file",
+            paramLabel = "FILE",
+            description = "Send these events instead, repeatedly: a JSON object on each line, or {\"base64\":\"...\"} for binary.")
+    @Nullable
+    Path payloadFile;
 
     @Option(names = "--event-size", paramLabel = "BYTES", description = "The size of a random value. Default: 1024.")
     int eventBytes = 1024;
@@ -104,6 +112,9 @@ abstract class ScenarioCommand implements Callable<Integer> {
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log." + OutlierLog.class.getName(), "debug");
         var options =
                 new BenchOptions(rate, duration, warmup, seed, payloadFormat, eventBytes, keyCount, skew, writerCount);
+        if (payloadFile != null) {
+            options = options.withPayloadFile(PayloadFile.readFile(payloadFile));
+        }
         String addresses = endpoints;
         BenchCluster.Launcher launcher = addresses != null
                 ? (_, _) -> new RemoteBenchCluster(addresses, credentialOptions.findCredentials(null))

@@ -9,12 +9,12 @@ import java.util.Arrays;
 
 /** The text of one event, written without allocation. Not thread-safe. */
 final class JsonBuffer {
-    private static final int CAPACITY = 16 << 10;
+    static final int DEFAULT_CAPACITY = 16 << 10;
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
 
-    private final byte[] bytes = new byte[CAPACITY];
+    private final byte[] bytes;
 
     private int length;
 
@@ -29,6 +29,18 @@ final class JsonBuffer {
         Text(String ascii) {
             this(ascii.getBytes(US_ASCII));
         }
+
+        void copyTo(byte[] output, int outputIndex) {
+            System.arraycopy(content, 0, output, outputIndex, content.length);
+        }
+    }
+
+    JsonBuffer() {
+        this(DEFAULT_CAPACITY);
+    }
+
+    JsonBuffer(int capacity) {
+        bytes = new byte[capacity];
     }
 
     Text copyText() {
@@ -49,7 +61,7 @@ final class JsonBuffer {
     }
 
     JsonBuffer appendText(Text text) {
-        System.arraycopy(text.content, 0, bytes, length, text.content.length);
+        text.copyTo(bytes, length);
         length += text.content.length;
         return this;
     }

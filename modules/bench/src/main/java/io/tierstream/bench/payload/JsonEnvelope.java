@@ -16,17 +16,24 @@ final class JsonEnvelope implements Function<EventStamp, byte[]> {
     private static final int STAMP_DIGITS = 4 * INT_DIGITS;
     private static final byte[] SUFFIX = "\"}".getBytes(US_ASCII);
     private static final Text STAMP_TEXT = new Text(STAMP_FIELD);
-    private static final Text CHECKSUM_TEXT = new Text(",\"crc\":\"");
+    private static final String CHECKSUM_FIELD = ",\"crc\":\"";
+    private static final Text CHECKSUM_TEXT = new Text(CHECKSUM_FIELD);
     private static final Text SUFFIX_TEXT = new Text(SUFFIX);
+
+    /** The bytes of a value besides the other members. */
+    static final int OVERHEAD_BYTES =
+            STAMP_FIELD.length() + STAMP_DIGITS + "\",".length() + CHECKSUM_FIELD.length() + INT_DIGITS + SUFFIX.length;
 
     private final long seed;
     private final BiConsumer<JsonBuffer, EventStamp> memberWriter;
-    private final JsonBuffer buffer = new JsonBuffer();
-    private final byte[] @Nullable [] valuesByLength = new byte[buffer.getBytes().length][];
+    private final JsonBuffer buffer;
+    private final byte[] @Nullable [] valuesByLength;
 
     /** {@code memberWriter} appends the other members, without a comma before or after them. */
-    JsonEnvelope(long seed, BiConsumer<JsonBuffer, EventStamp> memberWriter) {
+    JsonEnvelope(long seed, int maxValueBytes, BiConsumer<JsonBuffer, EventStamp> memberWriter) {
         this.seed = seed;
+        this.buffer = new JsonBuffer(maxValueBytes);
+        this.valuesByLength = new byte[maxValueBytes + 1][];
         this.memberWriter = memberWriter;
     }
 

@@ -1,5 +1,7 @@
 package io.tierstream.bench.payload;
 
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,14 +18,11 @@ public enum PayloadFormat {
     RANDOM {
         @Override
         public Function<EventStamp, byte[]> createEncoder(long seed, List<String> keys, int valueBytes) {
-            ByteBuffer value = ByteBuffer.allocate(valueBytes);
-            var filler = new RandomFiller(seed, value.array());
+            byte[] value = new byte[valueBytes];
+            var filler = new RandomFiller(seed, value);
             return stamp -> {
                 filler.fillValue((long) stamp.keyIndex() << 32 | stamp.sequence());
-                value.putInt(0, stamp.keyIndex()).putInt(4, stamp.sequence()).putLong(8, stamp.dueMicros());
-                int checksumIndex = valueBytes - Integer.BYTES;
-                return value.putInt(checksumIndex, computeChecksum(seed, value.array(), checksumIndex))
-                        .array();
+                return stampBinaryValue(seed, stamp, value);
             };
         }
 
@@ -45,9 +44,25 @@ public enum PayloadFormat {
     LOGS,
 
     /** Telemetry and log records in turn, for 20 s each. */
-    ALTERNATING;
+    ALTERNATING,
 
-    public static final int MIN_RANDOM_BYTES = 20;
+    /** The events of a {@link PayloadFile}, which has the encoder. */
+    FILE {
+        @Override
+        public Function<EventStamp, byte[]> createEncoder(long seed, List<String> keys, int valueBytes) {
+            throw new TierstreamException(ErrorCode.INVALID_ARGUMENT, "payload=file needs --payload-file");
+        }
+
+        @Override
+        public @Nullable EventStamp verifyValue(long seed, byte[] value) {
+            EventStamp stamp = JsonEnvelope.verifyValue(seed, value);
+            return stamp != null ? stamp : RANDOM.verifyValue(seed, value);
+        }
+    };
+
+    static final int BINARY_STAMP_BYTES = 16;
+
+    public static final int MIN_RANDOM_BYTES = BINARY_STAMP_BYTES + Integer.BYTES;
 
     private static final long START_TIME_MILLIS = 1_800_000_000_000L;
     private static final long ALTERNATION_MICROS = 20_000_000;
@@ -59,7 +74,7 @@ public enum PayloadFormat {
     public Function<EventStamp, byte[]> createEncoder(long seed, List<String> keys, int valueBytes) {
         var telemetry = PreparedTelemetry.getInstance(seed, keys);
         var logs = new LogGenerator(seed + ENCODER_COUNT.getAndIncrement());
-        return new JsonEnvelope(seed, (output, stamp) -> {
+        return new JsonEnvelope(seed, JsonBuffer.DEFAULT_CAPACITY, (output, stamp) -> {
             long timeMillis = START_TIME_MILLIS + stamp.dueMicros() / 1000;
             if (this == LOGS || (this == ALTERNATING && stamp.dueMicros() / ALTERNATION_MICROS % 2 == 1)) {
                 logs.appendMembers(output, timeMillis);
@@ -72,6 +87,15 @@ public enum PayloadFormat {
     /** Returns the stamp of a value, or null when any of its bytes is wrong. */
     public @Nullable EventStamp verifyValue(long seed, byte[] value) {
         return JsonEnvelope.verifyValue(seed, value);
+    }
+
+    /** Overwrites the start of {@code value} with the stamp and its end with the checksum, and returns it. */
+    static byte[] stampBinaryValue(long seed, EventStamp stamp, byte[] value) {
+        ByteBuffer buffer = ByteBuffer.wrap(value);
+        buffer.putInt(0, stamp.keyIndex()).putInt(4, stamp.sequence()).putLong(8, stamp.dueMicros());
+        int checksumIndex = value.length - Integer.BYTES;
+        buffer.putInt(checksumIndex, computeChecksum(seed, value, checksumIndex));
+        return value;
     }
 
     static int computeChecksum(long seed, byte[] value, int length) {

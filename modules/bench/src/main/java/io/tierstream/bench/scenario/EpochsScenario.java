@@ -182,7 +182,7 @@ public final class EpochsScenario {
     }
 
     private Function<EventStamp, byte[]> createEncoder() {
-        return options.payloadFormat().createEncoder(options.seed(), keySpace.getKeys(), options.eventBytes());
+        return options.createEncoder(keySpace);
     }
 
     private Bytes getKey(int rank) {

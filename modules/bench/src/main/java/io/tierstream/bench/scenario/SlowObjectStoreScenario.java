@@ -41,7 +41,8 @@ public final class SlowObjectStoreScenario {
                 options.eventBytes(),
                 DISPATCH_KEY_COUNT,
                 0,
-                DISPATCH_WRITER_COUNT);
+                DISPATCH_WRITER_COUNT,
+ options.payloadFile());
         long journalMebibytes = Math.max(
                 MIN_JOURNAL_MEBIBYTES, (options.rate() * options.estimateValueBytes() * JOURNAL_SECONDS) >> 20);
         long expectedBytes = options.withDuration(steadyDuration.plusSeconds(5 * JOURNAL_SECONDS))

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
 
 @ParameterizedClass
-@EnumSource(PayloadFormat.class)
+@EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "FILE") // PayloadFileTest covers its values.
 class HistoryCheckerTest {
     private static final long SEED = 7;
     private static final int KEY_INDEX = 3;
