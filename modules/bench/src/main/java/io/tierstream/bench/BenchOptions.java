@@ -45,7 +45,16 @@ public record BenchOptions(
     }
 
     /** Creates options without a payload file. */
-    public BenchOptions(long rate, Duration duration, Duration warmup, long seed, PayloadFormat payloadFormat, int eventBytes, int keyCount, double skew, int writerCount) {
+    public BenchOptions(
+            long rate,
+            Duration duration,
+            Duration warmup,
+            long seed,
+            PayloadFormat payloadFormat,
+            int eventBytes,
+            int keyCount,
+            double skew,
+            int writerCount) {
         this(rate, duration, warmup, seed, payloadFormat, eventBytes, keyCount, skew, writerCount, null);
     }
 
@@ -57,7 +66,17 @@ public record BenchOptions(
     }
 
     public BenchOptions withPayloadFile(PayloadFile file) {
-        return new BenchOptions(rate, duration, warmup, seed, PayloadFormat.FILE, file.getMeanValueBytes(), keyCount, skew, writerCount, file);
+        return new BenchOptions(
+                rate,
+                duration,
+                warmup,
+                seed,
+                PayloadFormat.FILE,
+                file.getMeanValueBytes(),
+                keyCount,
+                skew,
+                writerCount,
+                file);
     }
 
     public BenchOptions withDuration(Duration newDuration) {
@@ -71,7 +90,8 @@ public record BenchOptions(
     }
 
     public BenchOptions withWriterCount(int count) {
-        return new BenchOptions(rate, duration, warmup, seed, payloadFormat, eventBytes, keyCount, skew, count, payloadFile);
+        return new BenchOptions(
+                rate, duration, warmup, seed, payloadFormat, eventBytes, keyCount, skew, count, payloadFile);
     }
 
     /** Returns an estimate of the value bytes that the run appends. */
@@ -80,12 +100,23 @@ public record BenchOptions(
     }
 
     public int estimateValueBytes() {
-        return payloadFormat == PayloadFormat.RANDOM || payloadFormat == PayloadFormat.FILE ? eventBytes : TELEMETRY_BYTES;
+        return payloadFormat == PayloadFormat.RANDOM || payloadFormat == PayloadFormat.FILE
+                ? eventBytes
+                : TELEMETRY_BYTES;
     }
 
     public BenchOptions withLoad(long newRate, Duration newDuration) {
         return new BenchOptions(
-                newRate, newDuration, warmup, seed, payloadFormat, eventBytes, keyCount, skew, writerCount, payloadFile);
+                newRate,
+                newDuration,
+                warmup,
+                seed,
+                payloadFormat,
+                eventBytes,
+                keyCount,
+                skew,
+                writerCount,
+                payloadFile);
     }
 
     /** Throws {@code INVALID_ARGUMENT} unless {@code value} is in [{@code min}, {@code max}]. */

@@ -46,7 +46,8 @@ abstract class ScenarioCommand implements Callable<Integer> {
     @Option(
             names = "--payload-file",
             paramLabel = "FILE",
-            description = "Send these events instead, repeatedly: a JSON object on each line, or {\"base64\":\"...\"} for binary.")
+            description =
+                    "Send these events instead, repeatedly: a JSON object on each line, or {\"base64\":\"...\"} for binary.")
     @Nullable
     Path payloadFile;
 

@@ -53,7 +53,8 @@ public final class PayloadFile {
         int lineNumber = 0;
         try {
             if (Files.size(path) > MAX_FILE_BYTES) {
-                throw createError(path, "has %d bytes, above the limit of %d".formatted(Files.size(path), MAX_FILE_BYTES));
+                throw createError(
+                        path, "has %d bytes, above the limit of %d".formatted(Files.size(path), MAX_FILE_BYTES));
             }
             for (String text : Files.readAllLines(path)) {
                 lineNumber++;

@@ -78,7 +78,9 @@ public record RunSettings(
     }
 
     private static int getCompressionFactor(BenchOptions options) {
-        return options.payloadFormat() == PayloadFormat.RANDOM || options.payloadFormat() == PayloadFormat.FILE ? 1 : MIN_JSON_COMPRESSION_FACTOR;
+        return options.payloadFormat() == PayloadFormat.RANDOM || options.payloadFormat() == PayloadFormat.FILE
+                ? 1
+                : MIN_JSON_COMPRESSION_FACTOR;
     }
 
     boolean isSharded() {

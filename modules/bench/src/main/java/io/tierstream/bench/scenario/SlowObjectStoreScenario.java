@@ -42,7 +42,7 @@ public final class SlowObjectStoreScenario {
                 DISPATCH_KEY_COUNT,
                 0,
                 DISPATCH_WRITER_COUNT,
- options.payloadFile());
+                options.payloadFile());
         long journalMebibytes = Math.max(
                 MIN_JOURNAL_MEBIBYTES, (options.rate() * options.estimateValueBytes() * JOURNAL_SECONDS) >> 20);
         long expectedBytes = options.withDuration(steadyDuration.plusSeconds(5 * JOURNAL_SECONDS))

@@ -41,7 +41,8 @@ class PayloadFileTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"'', has no event", "'{\"a\":1}\ntext', line=2: expected a JSON object", "'{\"base64\":\"A\"}', line=1"})
+    @CsvSource({"'', has no event", "'{\"a\":1}\ntext', line=2: expected a JSON object", "'{\"base64\":\"A\"}', line=1"
+    })
     void namesTheProblemOfAnInvalidFile(String content, String expectedMessage) {
         assertThatThrownBy(() -> readFile(content)).hasMessageContainingAll("events.jsonl", expectedMessage);
     }
