@@ -92,7 +92,7 @@ public final class AppendConnection implements InputGate.Input {
             case ReportAppendTimes(AppendTimes times) ->
                 logWriter.getCommitMeter().recordClientTimes(times);
             case GetStamp _ -> {
-                service.readClocks();
+                service.getPipeline().beginRequest();
                 sendStamp();
             }
             case SetDictionary(int writerHandle, Bytes dictionary) ->
@@ -156,6 +156,11 @@ public final class AppendConnection implements InputGate.Input {
     void refuseUnverifiedBatch(List<Long> sequences) {
         refusals =
                 concatenate(refusals, List.of(new Refusal(batchCount++, DUPLICATE_UNVERIFIED, List.of(), sequences)));
+    }
+
+    /** Asks for a {@link SegmentReady} once the segment is active. */
+    void awaitSegment(long segmentId) {
+        service.awaitSegment(this, segmentId);
     }
 
     /** Sends the notification behind the queued results, which hold the refusal that it answers. */
@@ -222,7 +227,7 @@ public final class AppendConnection implements InputGate.Input {
     private void sendOldestResult() {
         PendingResult result = pendingResults.removeFirst();
         limitSuccessors(result.refusals());
-        if (sentStamp != 0 && sentStamp != service.getStamp()) {
+        if (sentStamp != 0 && sentStamp != service.getPipeline().getStamp()) {
             sendStamp();
         }
         connection.send(new AppendResult(
@@ -234,7 +239,7 @@ public final class AppendConnection implements InputGate.Input {
     }
 
     private void sendStamp() {
-        sentStamp = service.getStamp();
+        sentStamp = service.getPipeline().getStamp();
         connection.send(new Stamp(sentStamp));
     }
 

@@ -61,7 +61,7 @@ public final class LoadMeter {
     }
 
     void recordEvents(AcceptedEvents events) {
-        getMeter(events.segment()).recordEvents(events);
+        getMeter(events.getSegment()).recordEvents(events);
     }
 
     /** Notes a batch whose oldest event has waited for {@code ageSeconds}. Only one second's share of it is present load. */
@@ -102,21 +102,21 @@ public final class LoadMeter {
         }
 
         void recordEvents(AcceptedEvents events) {
-            eventCount += events.eventCount();
-            byteCount += events.recordBytes();
-            long cost = events.recordBytes() + (long) events.eventCount() * SegmentLoad.EVENT_COST_BYTES;
+            eventCount += events.getEventCount();
+            byteCount += events.getRecordBytes();
+            long cost = events.getRecordBytes() + (long) events.getEventCount() * SegmentLoad.EVENT_COST_BYTES;
             if (cost <= costUntilSample) {
                 costUntilSample -= cost;
                 return;
             }
-            int recordIndex = events.recordsIndex();
-            for (int eventIndex = 0; eventIndex < events.eventCount(); eventIndex++) {
-                int recordLength = EventRecord.getLength(events.buffer(), recordIndex);
+            int recordIndex = events.getRecordsIndex();
+            for (int eventIndex = 0; eventIndex < events.getEventCount(); eventIndex++) {
+                int recordLength = EventRecord.getLength(events.getBuffer(), recordIndex);
                 costUntilSample -= recordLength
-                        + PackedRecords.computeGrowth(events.buffer(), recordIndex, recordIndex + recordLength)
+                        + PackedRecords.computeGrowth(events.getBuffer(), recordIndex, recordIndex + recordLength)
                         + SegmentLoad.EVENT_COST_BYTES;
                 while (costUntilSample < 0) {
-                    scanner.loadKey(segment.getRouting(), events.buffer(), recordIndex);
+                    scanner.loadKey(segment.getRouting(), events.getBuffer(), recordIndex);
                     addSample(scanner.copyKey());
                 }
                 recordIndex += recordLength;

@@ -1,5 +1,6 @@
 package io.tierstream.store.append;
 
+import io.tierstream.protocol.model.SegmentInfo;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.kafkabatch.KafkaBatches;
@@ -32,24 +33,24 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Decides on the batches of {@link AppendToPartitions}. An accepted batch becomes one event block, exactly as a native
- * one does. Confined to the container's event loop.
+ * Applies Kafka's sequence rules to the batches of {@link AppendToPartitions}, within the {@link AppendPipeline}. An accepted
+ * batch becomes one event block. Confined to the container's event loop.
  */
 public final class PartitionAppender {
     private static final int MAX_CACHED_SESSIONS = 1 << 14;
 
     private final ContainerContext context;
-    private final AppendService appendService;
+    private final AppendPipeline pipeline;
     private final Map<WriterSession, LoggedSession> sessions = new HashMap<>();
 
     public PartitionAppender(ContainerContext context, AppendService appendService) {
         this.context = context;
-        this.appendService = appendService;
+        this.pipeline = appendService.getPipeline();
     }
 
     /** Returns the results, which the caller sends once every change so far is committed. */
     public PartitionResults appendBatches(AppendToPartitions request) {
-        appendService.beginRequest();
+        pipeline.beginRequest();
         List<PartitionResult> results = new ArrayList<>(request.batches().size());
         for (PartitionBatch batch : request.batches()) {
             try {
@@ -58,16 +59,15 @@ public final class PartitionAppender {
                 results.add(new PartitionResult(PartitionResult.UNKNOWN_OFFSET, Failure.of(exception), null));
             }
         }
+        pipeline.finishRequest();
         return new PartitionResults(results);
     }
 
     private PartitionResult appendBatch(long streamId, PartitionBatch batch) {
         Segment segment = context.state().findSegment(batch.segmentId());
-        if (segment == null && context.state().mayBeArchived(batch.segmentId())) {
-            return refuseBatch(ErrorCode.SEGMENT_SEALED, "segmentId=" + batch.segmentId() + " is not active");
-        }
+        Failure refusal = pipeline.checkSegment(batch.segmentId(), segment);
         if (segment == null || segment.getStatus() == Segment.Status.PENDING) {
-            return refuseBatch(ErrorCode.SEGMENT_NOT_READY, "segmentId=" + batch.segmentId() + " is not active yet");
+            return new PartitionResult(PartitionResult.UNKNOWN_OFFSET, refusal, null);
         }
         if (segment.getStream().streamId() != streamId
                 || !segment.getStream().config().isPartitioned()) {
@@ -75,13 +75,10 @@ public final class PartitionAppender {
                     ErrorCode.INVALID_ARGUMENT,
                     "segmentId=%d is not a partition of streamId=%d".formatted(segment.getId(), streamId));
         }
-        if (segment.getStatus() == Segment.Status.SEALED) {
+        if (refusal != null) {
+            List<SegmentInfo> successors = segment.getSuccessors();
             return new PartitionResult(
-                    PartitionResult.UNKNOWN_OFFSET,
-                    new Failure(ErrorCode.SEGMENT_SEALED, "segmentId=" + segment.getId() + " is sealed"),
-                    segment.getSuccessors().isEmpty()
-                            ? null
-                            : segment.getSuccessors().getFirst());
+                    PartitionResult.UNKNOWN_OFFSET, refusal, successors.isEmpty() ? null : successors.getFirst());
         }
         return appendToActiveSegment(segment, batch);
     }
@@ -98,12 +95,12 @@ public final class PartitionAppender {
         }
         WriterSession session = createStoredSession(batch, 0);
         var key = new WriterKey(session);
-        Failure refusal = segment.findWriter(key) == null ? appendService.checkNewWriter(segment) : null;
+        Failure refusal = segment.findWriter(key) == null ? pipeline.checkNewWriter(segment) : null;
         if (refusal != null) {
             return new PartitionResult(PartitionResult.UNKNOWN_OFFSET, refusal, null);
         }
         PartitionOffsets partition = segment.getPartition();
-        if (!partition.hasCapacity(session, appendService.getAppendTimeMicros())) {
+        if (!partition.hasCapacity(session, pipeline.getAppendTimeMicros())) {
             return refuseBatch(
                     ErrorCode.THROTTLED,
                     "segmentId=%d has reached the limit of %d producers in %d minutes; reuse producers"
@@ -146,9 +143,12 @@ public final class PartitionAppender {
                     "writerId=%s sent sequence=%d, expected %s"
                             .formatted(session.writerId(), firstSequence, ended ? "a new epoch" : nextSequence));
         }
-        if (!appendService.admitUnpacedBatch(segment, records.readableBytes())) {
-            return refuseBatch(ErrorCode.THROTTLED, appendService.getThrottle().describeRefusal(segment.getStream()));
+        refusal = pipeline.checkSpace(segment, null, records.readableBytes());
+        if (refusal != null) {
+            return new PartitionResult(PartitionResult.UNKNOWN_OFFSET, refusal, null);
         }
+        // A Kafka client cannot be paced. Its batch counts against the paced rate, and is refused beyond it.
+        pipeline.chargeBatch(segment, null, records.readableBytes());
         if (firstSequence > nextSequence) {
             session = createStoredSession(batch, firstSequence);
         }
@@ -158,21 +158,11 @@ public final class PartitionAppender {
         }
         long offset = segment.getBaseOffset() + segment.getEndOffset();
         KeyRange ownRange = writer.getOwnRange();
-        appendService.appendEvents(
-                getLoggedSession(session),
-                new AcceptedEvents(
-                        segment,
-                        writer,
-                        ownRange == null ? KeyRange.ofKey(segment.getRange().start()) : null,
-                        records,
-                        records.readerIndex(),
-                        records.writerIndex(),
-                        records.readableBytes(),
-                        eventCount,
-                        firstSequence + eventCount - 1,
-                        -1,
-                        null,
-                        batch.kafkaFormat() ? batch.records() : null));
+        var events = new AcceptedEvents(records, batch.kafkaFormat() ? batch.records() : null);
+        events.setTarget(segment, writer, ownRange == null ? KeyRange.ofKey(segment.getRange().start()) : null);
+        events.setRecords(records.readerIndex(), records.writerIndex(), 0, null);
+        events.setSequences(eventCount, firstSequence + eventCount - 1, -1);
+        pipeline.appendEvents(getLoggedSession(session), events);
         return new PartitionResult(offset, null, null);
     }
 

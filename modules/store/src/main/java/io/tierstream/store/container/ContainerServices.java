@@ -180,7 +180,7 @@ final class ContainerServices {
 
     void onCommitted(long endIndex) {
         context.writer().onCommitted(endIndex);
-        readService.onCommitted(appendService.getBatchingPercent(), appendService.getSlowNetworkPercent());
+        readService.onCommitted(appendService.getPushIntervalNanos());
         appendService.onCommitted();
         groupService.updateMemoryUsage();
         tierer.advanceTiering();

@@ -102,12 +102,12 @@ final class EntryBuilder {
     /** Appends the records of {@code events} behind the header of their block. */
     void addRecords(AcceptedEvents events) {
         int recordsIndex = slab.writerIndex();
-        int length = events.endIndex() - events.recordsIndex();
-        slab.writeBytes(events.buffer(), events.recordsIndex(), length);
-        LoggedDictionary dictionary = events.dictionary();
+        int length = events.getPackedBytes();
+        slab.writeBytes(events.getBuffer(), events.getRecordsIndex(), length);
+        LoggedDictionary dictionary = events.getDictionary();
         if (dictionary != null) {
             PackedRecords.setSlots(slab, recordsIndex, recordsIndex + length, dictionary.slot());
-            growthBytes += events.recordBytes() - length;
+            growthBytes += events.getRecordBytes() - length;
             if (serialNumbersBySlot[dictionary.slot()] == 0) {
                 addDictionary(dictionary);
             }

@@ -1,5 +1,7 @@
 package io.tierstream.store.log;
 
+import org.jspecify.annotations.Nullable;
+import io.tierstream.protocol.runtime.Timer;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.event.EventBlock;
@@ -23,13 +25,14 @@ import java.util.concurrent.TimeUnit;
  * The only way in which an owner changes its container: each change is added to the open log entry and applied to the
  * state at once, and whatever reveals it waits in {@link #runAfterCommit}.
  *
- * <p>The open entry is cut at the end of the loop iteration if no entry is uncommitted. Otherwise it is cut at the next
- * commit, when it is full, or at a change that comes a millisecond after the last cut. Entries therefore grow with load,
- * and an idle container adds no delay. A busy one also keeps a {@linkplain #setMinCutInterval least interval} between entries.
+ * <p>The open entry is cut when it is full, and otherwise at the end of the loop's input once the {@linkplain #setMinCutInterval
+ * least interval} has passed. It does not wait for the commit of earlier entries, and an idle container adds no delay.
  */
 public final class LogWriter {
-    private static final int MAX_PIPELINED_PARTIAL_ENTRIES = 3;
-    private static final int EXTRA_ENTRIES_ON_SLOW_NETWORK = 5;
+    /** With this many uncommitted entries, only a full one is cut, so that a stalled journal gets large entries. */
+    private static final int MAX_UNCOMMITTED_PARTIAL_ENTRIES = 8;
+
+    /** The least interval while an entry is uncommitted, which bounds the rate of entries before the policy's interval does. */
     private static final long PIPELINED_CUT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** Limits an entry with plain values, which a reader decodes from one push, to this multiple of a full one. */
@@ -72,7 +75,7 @@ public final class LogWriter {
     private long lastCutNanos;
     private int nextSessionNumber;
     private long minCutIntervalNanos;
-    private int maxPartialEntryCount = MAX_PIPELINED_PARTIAL_ENTRIES;
+    private @Nullable Timer flushTimer;
     private boolean flushScheduled;
 
     private record CommitTask(long endIndex, Runnable task) {}
@@ -118,11 +121,6 @@ public final class LogWriter {
     /** Delays the cut of an entry that is not full, since each entry costs a send and a sync on every replica. */
     public void setMinCutInterval(long intervalNanos) {
         minCutIntervalNanos = intervalNanos;
-    }
-
-    /** Lets more entries be in flight, so that the open one does not wait for a long round trip. */
-    public void setSlowNetworkPercent(int percent) {
-        maxPartialEntryCount = MAX_PIPELINED_PARTIAL_ENTRIES + EXTRA_ENTRIES_ON_SLOW_NETWORK * percent / 100;
     }
 
     /** Returns the index below which every entry is committed. */
@@ -176,10 +174,10 @@ public final class LogWriter {
 
     /** Copies {@code events} into the log, and appends them to their active segment. */
     public void appendEvents(LoggedSession session, AcceptedEvents events, long appendTimeMicros, long nowNanos) {
-        int blockBytes = EventBlock.HEADER_BYTES + events.endIndex() - events.recordsIndex();
-        if (!builder.canAddBlock(blockBytes, events.dictionary())
+        int blockBytes = EventBlock.HEADER_BYTES + events.getPackedBytes();
+        if (!builder.canAddBlock(blockBytes, events.getDictionary())
                 || builder.getByteCount() + blockBytes > entryBytes
-                || builder.getPlainLength() + events.recordBytes() > MAX_PLAIN_ENTRY_FACTOR * entryBytes) {
+                || builder.getPlainLength() + events.getRecordBytes() > MAX_PLAIN_ENTRY_FACTOR * entryBytes) {
             cutEntry();
         }
         if (!session.isDefinedSince(lastSnapshotIndex)) {
@@ -189,32 +187,32 @@ public final class LogWriter {
         if (session.getSession().fingerprinted()) {
             builder.addSequences(session.getSession().writerId(), events);
         }
-        Bytes kafkaBatch = events.kafkaBatch();
+        Bytes kafkaBatch = events.getKafkaBatch();
         if (kafkaBatch != null) {
-            compressor.addKafkaBatch(openBlockCount, events.recordBytes(), kafkaBatch);
+            compressor.addKafkaBatch(openBlockCount, events.getRecordBytes(), kafkaBatch);
         }
         openBlockCount++;
-        Segment segment = events.segment();
+        Segment segment = events.getSegment();
         ByteBuf output = builder.reserveBytes(blockBytes);
         int blockIndex = output.writerIndex();
         EventBlock.writeHeader(
                 output,
                 blockBytes - EventBlock.HEADER_BYTES,
-                events.eventCount(),
+                events.getEventCount(),
                 segment.getId(),
                 segment.getEndOffset(),
                 Math.max(appendTimeMicros, segment.getLastAppendTimeMicros()),
-                events.lastSequence(),
+                events.getLastSequence(),
                 session.getNumber());
         builder.addRecords(events);
-        commitMeter.recordBlock(openIndex, events.eventCount(), events.recordBytes(), nowNanos);
+        commitMeter.recordBlock(openIndex, events.getEventCount(), events.getRecordBytes(), nowNanos);
         state.applyBlock(
                 segment,
-                events.writer(),
-                events.addedRange(),
+                events.getWriter(),
+                events.getAddedRange(),
                 output,
                 blockIndex,
-                events.recordBytes(),
+                events.getRecordBytes(),
                 openIndex,
                 nowNanos);
         scheduleFlush();
@@ -313,6 +311,11 @@ public final class LogWriter {
         while (!commitTasks.isEmpty() && commitTasks.getFirst().endIndex <= endIndex) {
             commitTasks.removeFirst().task.run();
         }
+        if (flushTimer != null && openIndex == committedIndex && minCutIntervalNanos < PIPELINED_CUT_INTERVAL_NANOS) {
+            flushTimer.cancel();
+            flushTimer = null;
+            flushScheduled = false;
+        }
         if (builder.isStarted()) {
             scheduleFlush();
         }
@@ -338,25 +341,20 @@ public final class LogWriter {
     }
 
     private void scheduleFlush() {
-        if (!flushScheduled && (openIndex == committedIndex || isPipelinedCutDue())) {
+        if (!flushScheduled && openIndex - committedIndex < MAX_UNCOMMITTED_PARTIAL_ENTRIES) {
             flushScheduled = true;
             loop.execute(flushTask);
         }
     }
 
-    private boolean isPipelinedCutDue() {
-        return openIndex - committedIndex < maxPartialEntryCount
-                && loop.getNanos() - lastCutNanos >= PIPELINED_CUT_INTERVAL_NANOS;
-    }
-
     private void runScheduledFlush() {
-        long delayNanos = minCutIntervalNanos == 0 ? 0 : lastCutNanos + minCutIntervalNanos - loop.getNanos();
-        if (delayNanos > 0) {
-            loop.schedule(delayNanos, flushTask);
-            return;
+        long intervalNanos = Math.max(minCutIntervalNanos, openIndex == committedIndex ? 0 : PIPELINED_CUT_INTERVAL_NANOS);
+        long delayNanos = intervalNanos == 0 ? 0 : lastCutNanos + intervalNanos - loop.getNanos();
+        flushTimer = delayNanos > 0 && builder.isStarted() ? loop.schedule(delayNanos, flushTask) : null;
+        if (flushTimer == null) {
+            flushScheduled = false;
+            cutEntry();
         }
-        flushScheduled = false;
-        cutEntry();
     }
 
     private void cutEntry() {

@@ -67,8 +67,8 @@ public record LoggedSequences(List<String> writerIds, Bytes blocks) {
             Varints.writeUnsigned(blockOffset, output);
             Varints.writeUnsigned(writerIndex, output);
             long previousSequence = 0;
-            for (int index = 0; index < events.eventCount(); index++) {
-                long sequence = events.buffer().getLong(events.sequencesIndex() + index * Long.BYTES);
+            for (int index = 0; index < events.getEventCount(); index++) {
+                long sequence = events.getSequence(index);
                 Varints.writeUnsigned(sequence - previousSequence, output);
                 previousSequence = sequence;
             }

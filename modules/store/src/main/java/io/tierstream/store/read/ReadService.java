@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The readers of a container. */
 public final class ReadService {
-    private static final long MAX_PUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
-    private static final long SLOW_NETWORK_PUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-
     private final ContainerContext context;
     private final Catalog catalog;
     private final JournalReadQueue journalReads;
@@ -49,16 +46,13 @@ public final class ReadService {
 
     /**
      * Pushes newly committed events and seals to every reader that has credit. A push costs a socket call for each reader, so
-     * pushes are at least {@code batchingPercent} of {@link #MAX_PUSH_INTERVAL_NANOS} apart, and further on a slow network.
+     * pushes are at least {@code intervalNanos} apart.
      */
-    public void onCommitted(int batchingPercent, int slowNetworkPercent) {
+    public void onCommitted(long intervalNanos) {
         if (pushTimer != null) {
             return;
         }
-        long delayNanos = lastPushNanos
-                + MAX_PUSH_INTERVAL_NANOS * batchingPercent / 100
-                + SLOW_NETWORK_PUSH_INTERVAL_NANOS * slowNetworkPercent / 100
-                - context.loop().getNanos();
+        long delayNanos = lastPushNanos + intervalNanos - context.loop().getNanos();
         if (delayNanos > 0 && !cursors.isEmpty()) {
             pushTimer = context.loop().schedule(delayNanos, this::pushEvents);
         } else {

@@ -44,9 +44,9 @@ public final class SegmentWriter {
     private static final int FINGERPRINTED = 1 << 7;
 
     private final WriterRegistry registry;
-    private final FrozenEntryIndex entryIndex = new FrozenEntryIndex();
+    private final FrozenEntryIndex entryIndex;
     private @Nullable WriterShard shard;
-    private byte[] slots = new byte[0];
+    private byte[] slots = WriterSlots.NO_SLOTS;
     private int slotIndex;
 
     /** Which session, if any, has already stored an event. */
@@ -56,7 +56,8 @@ public final class SegmentWriter {
         EARLIER_SESSION
     }
 
-    SegmentWriter(WriterRegistry registry) {
+    SegmentWriter(WriterRegistry registry, FrozenEntryIndex entryIndex) {
+        this.entryIndex = entryIndex;
         this.registry = registry;
     }
 

@@ -13,7 +13,8 @@ public final class WriterRegistry {
     private final WriterIds ids = new WriterIds();
     private final NavigableSet<WriterShard> expiryQueue = new TreeSet<>(
             Comparator.comparingLong(WriterShard::getExpiryMillis).thenComparingLong(WriterShard::getSerialNumber));
-    private final SegmentWriter cursor = new SegmentWriter(this);
+    private final FrozenEntryIndex entryIndex = new FrozenEntryIndex();
+    private SegmentWriter cursor = new SegmentWriter(this, entryIndex);
 
     /** Changes whenever a number is freed. */
     private long version;
@@ -77,6 +78,14 @@ public final class WriterRegistry {
             expiryQueue.first().expireEntries(nowNanos);
         }
         return false;
+    }
+
+    /**
+     * Replaces the cursor, which ends the validity of the last lookup. Each lookup stores references in it, and in an object of the old
+     * generation that costs G1 a memory fence, which waits for the previous event's copy to cold memory.
+     */
+    public void renewCursor() {
+        cursor = new SegmentWriter(this, entryIndex);
     }
 
     long takeSerialNumber() {

@@ -1,5 +1,6 @@
 package io.tierstream.store.state;
 
+import static io.tierstream.store.state.WriterSlots.NO_SLOTS;
 import static io.tierstream.store.state.WriterSlots.SLOT_BYTES;
 import static io.tierstream.store.state.WriterSlots.WRITER_NUMBER;
 
@@ -23,8 +24,6 @@ final class WriterShard {
 
     /** Only ids with colliding hashes fill a shard at this depth, which then grows instead. */
     private static final int MAX_DEPTH = 20;
-
-    private static final byte[] NO_SLOTS = new byte[0];
 
     /** The heap of an {@link Overflow}, and of each of its ranges apart from the bytes of the bounds. */
     private static final int OVERFLOW_OBJECT_BYTES = 128;

@@ -24,6 +24,7 @@ import java.util.Arrays;
  * </pre>
  */
 final class WriterSlots {
+    static final byte[] NO_SLOTS = new byte[0];
     static final int SLOT_BYTES = 64;
     static final int WRITER_NUMBER = 0;
     static final int LAST_APPEND_SECONDS = 4;
