@@ -1,49 +1,25 @@
 package io.tierstream.store.append;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.tierstream.protocol.codec.Checksums;
-import io.tierstream.protocol.event.AppendBatch;
-import io.tierstream.protocol.event.EventRecord;
-import io.tierstream.protocol.event.PackedRecords;
-import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.SegmentMessage.QuotaShare;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
-import io.tierstream.protocol.model.EventDigest;
-import io.tierstream.protocol.model.KeyRange;
-import io.tierstream.protocol.model.Limits;
-import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.protocol.runtime.Connection;
-import io.tierstream.protocol.security.SharedNames;
-import io.tierstream.store.log.AcceptedEvents;
-import io.tierstream.store.log.AppendClock;
 import io.tierstream.store.log.ContainerContext;
-import io.tierstream.store.log.LoggedDictionary;
-import io.tierstream.store.log.LoggedSession;
 import io.tierstream.store.state.KeyScanner;
-import io.tierstream.store.state.Segment;
-import io.tierstream.store.state.SegmentWriter;
-import io.tierstream.store.state.SegmentWriter.StoredBy;
 import io.tierstream.store.state.StoreRecord.AppendTimeAdvanced;
-import io.tierstream.store.state.WriterKey;
 import io.tierstream.store.throttle.AppendThrottle;
 import io.tierstream.store.throttle.BacklogMemory;
 import io.tierstream.store.throttle.InputGate;
 import io.tierstream.store.throttle.SteadyRates;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** The append side of a container: its connections, and the parts that their requests share. Confined to its loop. */
 public final class AppendService {

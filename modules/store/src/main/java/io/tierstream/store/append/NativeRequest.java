@@ -138,7 +138,9 @@ final class NativeRequest {
             return UNKNOWN_DICTIONARY;
         }
         if (segment != null && segment.getStream().streamId() != streamId) {
-            if (!connection.getConnection().hasRight(Right.APPEND, segment.getStream().name())) {
+            if (!connection
+                    .getConnection()
+                    .hasRight(Right.APPEND, segment.getStream().name())) {
                 return new Failure(
                         ErrorCode.PERMISSION_DENIED,
                         "principal='%s' lacks the append right on the stream of segmentId=%d"
@@ -320,8 +322,8 @@ final class NativeRequest {
 
     private EventDigest computeDigest(long sequence, int recordIndex) {
         byte[] sent = ByteBufUtil.getBytes(batches, recordIndex, EventRecord.getLength(batches, recordIndex));
-        ByteBuf record =
-                Unpooled.wrappedBuffer(dictionary == null ? sent : PackedRecords.unpackRecord(dictionary.content(), sent));
+        ByteBuf record = Unpooled.wrappedBuffer(
+                dictionary == null ? sent : PackedRecords.unpackRecord(dictionary.content(), sent));
         int keyChecksum =
                 Checksums.computeChecksum(record, EventRecord.getKeyIndex(0), EventRecord.getKeyLength(record, 0));
         int valueChecksum = Checksums.computeChecksum(
@@ -414,7 +416,9 @@ final class NativeRequest {
             return 0;
         }
         events.setTarget(
-                segment, writer, scanner.findAddedRange(writer, segment.getRouting(), batches, startIndex, runEndIndex));
+                segment,
+                writer,
+                scanner.findAddedRange(writer, segment.getRouting(), batches, startIndex, runEndIndex));
         events.setRecords(
                 startIndex, runEndIndex, PackedRecords.computeGrowth(batches, startIndex, runEndIndex), dictionary);
         appendEvents(handle, firstEventIndex, endEventIndex);

@@ -1,6 +1,5 @@
 package io.tierstream.store.append;
 
-import io.tierstream.protocol.model.SegmentInfo;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.kafkabatch.KafkaBatches;
@@ -15,6 +14,7 @@ import io.tierstream.protocol.message.PartitionMessage.PartitionResults;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.group.GroupLog;
@@ -159,7 +159,10 @@ public final class PartitionAppender {
         long offset = segment.getBaseOffset() + segment.getEndOffset();
         KeyRange ownRange = writer.getOwnRange();
         var events = new AcceptedEvents(records, batch.kafkaFormat() ? batch.records() : null);
-        events.setTarget(segment, writer, ownRange == null ? KeyRange.ofKey(segment.getRange().start()) : null);
+        events.setTarget(
+                segment,
+                writer,
+                ownRange == null ? KeyRange.ofKey(segment.getRange().start()) : null);
         events.setRecords(records.readerIndex(), records.writerIndex(), 0, null);
         events.setSequences(eventCount, firstSequence + eventCount - 1, -1);
         pipeline.appendEvents(getLoggedSession(session), events);

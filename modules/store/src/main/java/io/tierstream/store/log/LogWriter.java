@@ -1,13 +1,12 @@
 package io.tierstream.store.log;
 
-import org.jspecify.annotations.Nullable;
-import io.tierstream.protocol.runtime.Timer;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Timer;
 import io.tierstream.store.log.LogEntry.Fragment;
 import io.tierstream.store.log.LogEntry.SessionDefinition;
 import io.tierstream.store.state.ContainerState;
@@ -20,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The only way in which an owner changes its container: each change is added to the open log entry and applied to the
@@ -348,7 +348,8 @@ public final class LogWriter {
     }
 
     private void runScheduledFlush() {
-        long intervalNanos = Math.max(minCutIntervalNanos, openIndex == committedIndex ? 0 : PIPELINED_CUT_INTERVAL_NANOS);
+        long intervalNanos =
+                Math.max(minCutIntervalNanos, openIndex == committedIndex ? 0 : PIPELINED_CUT_INTERVAL_NANOS);
         long delayNanos = intervalNanos == 0 ? 0 : lastCutNanos + intervalNanos - loop.getNanos();
         flushTimer = delayNanos > 0 && builder.isStarted() ? loop.schedule(delayNanos, flushTask) : null;
         if (flushTimer == null) {

@@ -6,7 +6,6 @@ import io.tierstream.store.catalog.Catalog;
 import io.tierstream.store.log.ContainerContext;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The readers of a container. */
