@@ -106,8 +106,7 @@ public final class LoadGenerator implements AppendCallback {
         Duration duration = options.warmup().plus(options.duration());
         int[] threadIndexes = assignThreads(flows, threadCount);
         for (int threadIndex = 0; threadIndex < threadCount; threadIndex++) {
-            Function<EventStamp, byte[]> encoder =
-                    options.payloadFormat().createEncoder(options.seed(), keySpace.getKeys(), options.eventBytes());
+            Function<EventStamp, byte[]> encoder = options.createEncoder(keySpace);
             int ownIndex = threadIndex;
             IntPredicate ownsKey = keyIndex -> writerIndexes[keyIndex] != WriterSet.NO_WRITER
                     && threadIndexes[writerIndexes[keyIndex]] == ownIndex;

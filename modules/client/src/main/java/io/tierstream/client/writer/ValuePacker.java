@@ -44,7 +44,9 @@ final class ValuePacker {
         // A late offer can be meant for the previous user of the handle.
         if (offer.streamId() == streamId && offer.timeMicros() > dictionaryTimeMicros) {
             dictionaryTimeMicros = offer.timeMicros();
-            dictionary = offer.dictionary();
+            if (!offer.dictionary().equals(dictionary)) { // Another instance would end the slab, and be sent again.
+                dictionary = offer.dictionary();
+            }
         }
     }
 }
