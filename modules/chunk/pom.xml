@@ -47,6 +47,11 @@
             <artifactId>fastutil-core</artifactId>
         </dependency>
         <dependency>
+            <groupId>io.tierstream</groupId>
+            <artifactId>tierstream-protocol-server</artifactId>
+            <scope>test</scope>
+        </dependency>
+        <dependency>
             <groupId>org.duckdb</groupId>
             <artifactId>duckdb_jdbc</artifactId>
             <scope>test</scope>

@@ -1,5 +1,6 @@
 package io.tierstream.chunk;
 
+import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +20,6 @@ final class BinaryColumn {
     private int[] lengths = {};
 
     private int entryCount;
-
-    /** Keeps the compiler from removing the loads of {@link #prefetchEntries}. */
-    @SuppressWarnings("unused")
-    private int prefetchedSum;
 
     BinaryColumn(Column column, int rowCount) {
         this.column = column;
@@ -83,25 +80,13 @@ final class BinaryColumn {
         return bytes;
     }
 
-    /**
-     * Loads the first and last cache line of each entry in {@code [startIndex, endIndex)}, in a loop so short that the misses
-     * overlap. The hardware loads the lines between them as the entry is copied.
-     */
-    void prefetchEntries(int startIndex, int endIndex) {
-        int sum = 0;
-        for (int entryIndex = startIndex; entryIndex < Math.min(endIndex, lengths.length); entryIndex++) {
-            if (lengths[entryIndex] > 0) {
-                ByteBuffer buffer = buffers[entryIndex];
-                sum += buffer.get(byteIndexes[entryIndex])
-                        + buffer.get(byteIndexes[entryIndex] + lengths[entryIndex] - 1);
-            }
+    /** Appends the bytes of an entry to a heap buffer. */
+    void writeEntry(int entryIndex, ByteBuf output) {
+        int length = getLength(entryIndex);
+        if (length > 0) {
+            buffers[entryIndex].get(byteIndexes[entryIndex], output.ensureWritable(length).array(), output.writerIndex(), length);
+            output.writerIndex(output.writerIndex() + length);
         }
-        prefetchedSum += sum;
-    }
-
-    /** Copies {@code length} bytes of an entry to {@code outputIndex}, after skipping {@code skippedLength}. */
-    void copyBytes(int entryIndex, int skippedLength, int length, ByteBuffer output, int outputIndex) {
-        output.put(outputIndex, buffers[entryIndex], byteIndexes[entryIndex] + skippedLength, length);
     }
 
     private void addLevels(int repetitionLevel, int definitionLevel) {

@@ -2,6 +2,7 @@ package io.tierstream.chunk;
 
 import static io.tierstream.chunk.ColumnStatistics.encodeLong;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.event.EventRecord;
@@ -33,6 +34,7 @@ final class ColumnWriter {
     private final ByteBuf levels = Unpooled.buffer(16);
     private final ByteBuf body = Unpooled.buffer(256);
     private long[] integers = {};
+    private byte[] rowLevels = {};
 
     ColumnWriter(PageWriter pages) {
         this.pages = pages;
@@ -50,25 +52,22 @@ final class ColumnWriter {
     }
 
     /** In a nullable column, {@link EventRecord#NO_EVENT_TIME} stands for null. */
-    ColumnMetaData writeLongs(Column column, long[] values) {
-        byte[] definitionLevels = new byte[values.length];
-        if (column.maxDefinitionLevel() > 0) {
-            for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
-                definitionLevels[rowIndex] =
-                        values[rowIndex] == EventRecord.NO_EVENT_TIME ? 0 : column.maxDefinitionLevel();
-            }
+    ColumnMetaData writeLongs(Column column, long[] values, int rowCount) {
+        byte[] definitionLevels = reserveLevels(rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            definitionLevels[rowIndex] = values[rowIndex] == EventRecord.NO_EVENT_TIME ? 0 : column.maxDefinitionLevel();
         }
-        return writeIntegers(column, values, definitionLevels);
+        return writeIntegers(column, values, definitionLevels, rowCount);
     }
 
     /** Writes a column of longs, or one of booleans that are 0 or 1. Both arrays have an element for each row. */
-    ColumnMetaData writeIntegers(Column column, long[] values, byte[] definitionLevels) {
+    ColumnMetaData writeIntegers(Column column, long[] values, byte[] definitionLevels, int rowCount) {
         boolean booleans = column.type() == Type.BOOLEAN;
         long min = Long.MAX_VALUE;
         long max = Long.MIN_VALUE;
-        int nullCount = values.length;
-        for (int startIndex = 0; startIndex < values.length; startIndex += PAGE_ENTRY_COUNT) {
-            int endIndex = Math.min(startIndex + PAGE_ENTRY_COUNT, values.length);
+        int nullCount = rowCount;
+        for (int startIndex = 0; startIndex < rowCount; startIndex += PAGE_ENTRY_COUNT) {
+            int endIndex = Math.min(startIndex + PAGE_ENTRY_COUNT, rowCount);
             integers = LongArrays.grow(integers, endIndex - startIndex, 0);
             int valueCount = 0;
             for (int rowIndex = startIndex; rowIndex < endIndex; rowIndex++) {
@@ -89,30 +88,31 @@ final class ColumnWriter {
             nullCount -= valueCount;
         }
         int length = booleans ? 1 : Long.BYTES;
-        Statistics statistics = nullCount == values.length
+        Statistics statistics = nullCount == rowCount
                 ? new Statistics()
                 : createStatistics(Arrays.copyOf(encodeLong(min), length), Arrays.copyOf(encodeLong(max), length));
         return pages.finishColumn(column).setStatistics(statistics.setNull_count(nullCount));
     }
 
     /** Writes the key of each row. {@code keyIds} is in key order, so the null keys come first. */
-    ColumnMetaData writeKeys(KeyDictionary keys, int[] keyIds) {
+    ColumnMetaData writeKeys(KeyDictionary keys, int[] keyIds, int rowCount) {
         int nullCount = 0;
-        while (nullCount < keyIds.length && keyIds[nullCount] == KeyDictionary.NULL_KEY_ID) {
+        while (nullCount < rowCount && keyIds[nullCount] == KeyDictionary.NULL_KEY_ID) {
             nullCount++;
         }
-        byte[] definitionLevels = new byte[keyIds.length];
-        Arrays.fill(definitionLevels, nullCount, keyIds.length, (byte) 1);
-        for (int startIndex = 0; startIndex < keyIds.length; startIndex += PAGE_ENTRY_COUNT) {
-            int endIndex = Math.min(startIndex + PAGE_ENTRY_COUNT, keyIds.length);
+        byte[] definitionLevels = reserveLevels(rowCount);
+        Arrays.fill(definitionLevels, 0, nullCount, (byte) 0);
+        Arrays.fill(definitionLevels, nullCount, rowCount, (byte) 1);
+        for (int startIndex = 0; startIndex < rowCount; startIndex += PAGE_ENTRY_COUNT) {
+            int endIndex = Math.min(startIndex + PAGE_ENTRY_COUNT, rowCount);
             int valueCount = Math.max(0, endIndex - Math.max(startIndex, nullCount));
             DataPageHeaderV2 header = beginPage(BuiltInColumns.KEY, definitionLevels, startIndex, endIndex, valueCount);
             encodeKeys(keys, keyIds, endIndex - valueCount, valueCount);
             pages.writeDataPage(header, levels, body);
         }
-        Statistics statistics = nullCount == keyIds.length
+        Statistics statistics = nullCount == rowCount
                 ? new Statistics()
-                : createStatistics(keys.copyKey(keyIds[nullCount]), keys.copyKey(keyIds[keyIds.length - 1]));
+                : createStatistics(keys.copyKey(keyIds[nullCount]), keys.copyKey(keyIds[rowCount - 1]));
         return pages.finishColumn(BuiltInColumns.KEY).setStatistics(statistics.setNull_count(nullCount));
     }
 
@@ -121,17 +121,17 @@ final class ColumnWriter {
      *
      * @param values those that {@code ids} name, and no others
      */
-    ColumnMetaData writeInterned(Column column, KeyDictionary values, int[] ids) {
-        byte[] definitionLevels = new byte[ids.length];
-        for (int rowIndex = 0; rowIndex < ids.length; rowIndex++) {
+    ColumnMetaData writeInterned(Column column, KeyDictionary values, int[] ids, int rowCount) {
+        byte[] definitionLevels = reserveLevels(rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             definitionLevels[rowIndex] = ids[rowIndex] == KeyDictionary.NULL_KEY_ID ? 0 : column.maxDefinitionLevel();
         }
-        int nullCount = LevelEncoding.countLevel(definitionLevels, 0, ids.length, 0);
+        int nullCount = LevelEncoding.countLevel(definitionLevels, 0, rowCount, 0);
         int[] sortedIds = values.sortKeyIds();
-        boolean dictionary = nullCount < ids.length && hasEnoughRepeats(values.getKeyCount(), ids.length - nullCount);
+        boolean dictionary = nullCount < rowCount && hasEnoughRepeats(values.getKeyCount(), rowCount - nullCount);
         int[] indexesById = dictionary ? writeDictionary(column, values, sortedIds) : new int[sortedIds.length];
-        for (int startIndex = 0; startIndex < ids.length; startIndex += PAGE_ENTRY_COUNT) {
-            int endIndex = Math.min(startIndex + PAGE_ENTRY_COUNT, ids.length);
+        for (int startIndex = 0; startIndex < rowCount; startIndex += PAGE_ENTRY_COUNT) {
+            int endIndex = Math.min(startIndex + PAGE_ENTRY_COUNT, rowCount);
             int valueCount =
                     LevelEncoding.countLevel(definitionLevels, startIndex, endIndex, column.maxDefinitionLevel());
             DataPageHeaderV2 header = beginPage(column, definitionLevels, startIndex, endIndex, valueCount);
@@ -145,7 +145,7 @@ final class ColumnWriter {
             pages.writeDataPage(
                     header.setEncoding(dictionary ? Encoding.RLE_DICTIONARY : Encoding.PLAIN), levels, body);
         }
-        Statistics statistics = nullCount == ids.length ? new Statistics() : computeBounds(column, values, sortedIds);
+        Statistics statistics = nullCount == rowCount ? new Statistics() : computeBounds(column, values, sortedIds);
         return pages.finishColumn(column).setStatistics(statistics.setNull_count(nullCount));
     }
 
@@ -187,39 +187,63 @@ final class ColumnWriter {
                 : new Statistics();
     }
 
-    /** Writes a column without statistics. {@code boundaryListener} gets the next entry index before and after each page. */
-    ColumnMetaData writeBinaries(BinaryColumn entries, IntConsumer boundaryListener) {
+    /** Writes the column of values, without statistics. {@code boundaryListener} gets the next row index before and after each page. */
+    ColumnMetaData writeValues(EventValues values, IntConsumer boundaryListener) {
+        int rowCount = values.getRowCount();
+        byte[] definitionLevels = reserveLevels(rowCount);
+        integers = LongArrays.grow(integers, Math.min(rowCount, PAGE_ENTRY_COUNT), 0);
         boundaryListener.accept(0);
-        for (int startIndex = 0; startIndex < entries.getEntryCount(); ) {
-            PagePayload payload = selectPayload(entries, startIndex);
-            writeBinaryPage(payload);
-            startIndex = payload.endIndex();
-            boundaryListener.accept(startIndex);
+        for (int startIndex = 0, endIndex = 0; startIndex < rowCount; startIndex = endIndex) {
+            int length = 0;
+            int valueCount = 0;
+            do {
+                boolean present = !values.isNull(endIndex);
+                definitionLevels[endIndex] = present ? BuiltInColumns.VALUE.maxDefinitionLevel() : 0;
+                integers[valueCount] = values.getLength(endIndex);
+                valueCount += present ? 1 : 0;
+                length += values.getLength(endIndex++);
+            } while (endIndex < rowCount && !isPageFull(endIndex - startIndex, length + values.getLength(endIndex)));
+            DataPageHeaderV2 header = beginPage(BuiltInColumns.VALUE, definitionLevels, startIndex, endIndex, valueCount);
+            encodeIntegers(valueCount);
+            pages.writeDataPage(header, levels, body, new PagePayload(values, startIndex, endIndex, length));
+            boundaryListener.accept(endIndex);
+        }
+        return pages.finishColumn(BuiltInColumns.VALUE);
+    }
+
+    /** Writes a repeated column, without statistics. A page has at least one row, and only whole rows. */
+    ColumnMetaData writeRepeated(BinaryColumn entries) {
+        for (int startIndex = 0, endIndex = 0; startIndex < entries.getEntryCount(); startIndex = endIndex) {
+            int length = 0;
+            do {
+                length += entries.getLength(endIndex++);
+            } while (endIndex < entries.getEntryCount()
+                    && (entries.getRepetitionLevels()[endIndex] > 0 || !isPageFull(endIndex - startIndex, length + entries.getLength(endIndex))));
+            writeRepeatedPage(entries, startIndex, endIndex);
         }
         return pages.finishColumn(entries.getColumn());
     }
 
-    /** Selects the entries of the next page: at least one row, and only whole rows. */
-    private static PagePayload selectPayload(BinaryColumn entries, int startIndex) {
-        byte[] repetitionLevels = entries.getRepetitionLevels();
-        int length = entries.getLength(startIndex);
-        int endIndex = startIndex + 1;
-        for (; endIndex < entries.getEntryCount(); endIndex++) {
-            int extendedLength = length + entries.getLength(endIndex);
-            boolean full = extendedLength > PAGE_PAYLOAD_BYTES || endIndex - startIndex >= PAGE_ENTRY_COUNT;
-            if (full && repetitionLevels[endIndex] == 0) {
-                break;
-            }
-            length = extendedLength;
+    /** Writes a nullable column in which every row is null, without statistics. */
+    ColumnMetaData writeNulls(Column column, int rowCount) {
+        levels.clear();
+        if (column.maxRepetitionLevel() > 0) {
+            LevelEncoding.writeRun(0, rowCount, levels);
         }
-        return new PagePayload(entries, startIndex, endIndex, length);
+        int repetitionBytes = levels.writerIndex();
+        LevelEncoding.writeRun(0, rowCount, levels);
+        DataPageHeaderV2 header = createHeader(column, rowCount, 0, levels.writerIndex() - repetitionBytes);
+        pages.writeDataPage(header.setRepetition_levels_byte_length(repetitionBytes), levels, body.clear());
+        return pages.finishColumn(column);
     }
 
-    private void writeBinaryPage(PagePayload payload) {
-        BinaryColumn entries = payload.entries();
+    /** {@code extendedLength} includes the entry that would follow. */
+    private static boolean isPageFull(int entryCount, int extendedLength) {
+        return extendedLength > PAGE_PAYLOAD_BYTES || entryCount >= PAGE_ENTRY_COUNT;
+    }
+
+    private void writeRepeatedPage(BinaryColumn entries, int startIndex, int endIndex) {
         Column column = entries.getColumn();
-        int startIndex = payload.startIndex();
-        int endIndex = payload.endIndex();
         integers = LongArrays.grow(integers, endIndex - startIndex, 0);
         int valueCount = 0;
         for (int entryIndex = startIndex; entryIndex < endIndex; entryIndex++) {
@@ -237,7 +261,15 @@ final class ColumnWriter {
                 .setRepetition_levels_byte_length(repetitionBytes);
         body.clear();
         encodeIntegers(valueCount);
-        pages.writeDataPage(header, levels, body, payload);
+        for (int entryIndex = startIndex; entryIndex < endIndex; entryIndex++) {
+            entries.writeEntry(entryIndex, body);
+        }
+        pages.writeDataPage(header, levels, body);
+    }
+
+    private byte[] reserveLevels(int rowCount) {
+        rowLevels = ByteArrays.grow(rowLevels, rowCount, 0);
+        return rowLevels;
     }
 
     /** Writes the data page of a column in which every row has the only value of the dictionary. */

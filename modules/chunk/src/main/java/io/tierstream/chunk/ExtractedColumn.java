@@ -83,13 +83,13 @@ final class ExtractedColumn {
             return writer.writeInterned(
                     column,
                     dictionary,
-                    Arrays.stream(values).mapToInt(id -> (int) id).toArray());
+                    Arrays.stream(values).mapToInt(id -> (int) id).toArray(), rowCount);
         }
         byte[] definitionLevels = new byte[rowCount];
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             definitionLevels[rowIndex] = statuses[rowIndex] == Status.OK.ordinal() ? column.maxDefinitionLevel() : 0;
         }
-        return writer.writeIntegers(column, values, definitionLevels);
+        return writer.writeIntegers(column, values, definitionLevels, rowCount);
     }
 
     ColumnMetaData writeStatuses(Column column, ColumnWriter writer) {
@@ -103,7 +103,7 @@ final class ExtractedColumn {
             }
             ids[rowIndex] = idsByStatus[ordinal];
         }
-        return writer.writeInterned(column, texts, ids);
+        return writer.writeInterned(column, texts, ids, rowCount);
     }
 
     private boolean hasDictionary() {

@@ -1,5 +1,7 @@
 package io.tierstream.chunk;
 
+import java.util.EnumSet;
+import io.tierstream.compression.Matches;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.netty.buffer.ByteBuf;
@@ -10,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Compresses pages with zstd where that saves space. It owns native memory until it is closed. Not thread-safe. */
 final class PageCompressor implements AutoCloseable {
-    private static final int LEVEL = 1;
     private static final int MIN_INPUT_BYTES = 128;
 
     /** A compressed page is kept if it is smaller by at least the input length divided by this. */
@@ -25,26 +26,52 @@ final class PageCompressor implements AutoCloseable {
     /** A shorter page has too few rows for the row match finder to repay its set-up. */
     private static final int MIN_ROWS_PAGE_BYTES = 16 << 10;
 
-    // A trial compresses a page with both match finders, and the better one compresses the following pages. The next
-    // trial
-    // comes early if the compression ratio changes by the factor below.
+    // A trial compresses a page with each parser, and the best one compresses the following pages.
+    // The next trial comes early if the compression ratio changes by the factor below.
     private static final int MIN_PAGES_PER_TRIAL = 32;
-    private static final int MAX_PAGES_PER_TRIAL = 256;
+    private static final int MAX_PAGES_PER_TRIAL = 1024;
     private static final double RATIO_CHANGE_FACTOR = 1.4;
+
+    /** Traces need no search, and the sizes of two parsers differ by about this much from page to page. */
+    private static final double MAX_TRACES_FACTOR = 1.005;
 
     private final ByteBuf sample = Unpooled.buffer(0);
     private final ByteBuf compressed = Unpooled.buffer(0);
     private @Nullable ZstdCompressCtx context;
     private @Nullable RowCompressor rowCompressor;
-    private byte[] rowsOutput = {};
+    private final TraceMatcher matcher = new TraceMatcher();
     private int pageCountSinceTrial = MAX_PAGES_PER_TRIAL;
     private double trialRatio;
     private boolean ratioChanged;
-    private boolean rowMatchingPreferred;
+    private boolean trialHadTraces;
+    private Parser preferredParser = Parser.ZSTD_LEVEL_1;
+
+    /** The best parser of those that need no traces. */
+    private Parser fallbackParser = Parser.ZSTD_LEVEL_1;
+
+    /** The sources of a page's matches. Which of zstd's fast settings is best differs by 3 to 8% between real data sets. */
+    private enum Parser {
+        ZSTD_LEVEL_1(1, 0),
+        /** The minimum match length of level 1 for inputs that are longer than a page. */
+        ZSTD_LONG_MATCHES(1, 7),
+        ZSTD_LEVEL_2(2, 0),
+        ROW_SEARCH(0, 0),
+        TRACES(0, 0);
+
+        private final int level;
+
+        /** 0 for the default of the level. */
+        private final int minMatchBytes;
+
+        Parser(int level, int minMatchBytes) {
+            this.level = level;
+            this.minMatchBytes = minMatchBytes;
+        }
+    }
 
     /** Returns whether compressing a sample shows that {@code payload} is not worth compressing. */
     boolean isIncompressible(PagePayload payload) {
-        if (payload.length() < MIN_SAMPLED_BYTES) {
+        if (payload.length() < MIN_SAMPLED_BYTES || payload.values().isAnyPacked()) {
             return false;
         }
         payload.writeSample(SAMPLE_RANGE_COUNT, SAMPLE_RANGE_BYTES, sample.clear());
@@ -65,30 +92,45 @@ final class PageCompressor implements AutoCloseable {
         return selectIfSmaller(compressWithZstd(input), inputLength);
     }
 
-    /** Does what {@link #tryCompress} does, for the concatenated values of rows in key order. */
+    /** Appends {@code payload}, whose rows are in key order, to {@code input}, and does what {@link #tryCompress} does. */
     @Nullable
-    ByteBuf tryCompressRows(ByteBuf input) {
-        int inputLength = input.writerIndex();
-        if (inputLength < MIN_ROWS_PAGE_BYTES) {
+    ByteBuf tryCompressRows(ByteBuf input, PagePayload payload) {
+        boolean large = payload.length() >= MIN_ROWS_PAGE_BYTES;
+        boolean changed = ratioChanged || (!trialHadTraces && payload.values().isAnyPacked());
+        boolean trial = large && ++pageCountSinceTrial >= (changed ? MIN_PAGES_PER_TRIAL : MAX_PAGES_PER_TRIAL);
+        Matches matches = payload.unpackTo(input, trial || (large && preferredParser == Parser.TRACES) ? matcher : null);
+        if (!large) {
             return tryCompress(input);
         }
-        if (++pageCountSinceTrial >= (ratioChanged ? MIN_PAGES_PER_TRIAL : MAX_PAGES_PER_TRIAL)) {
-            return selectIfSmaller(runTrial(input), inputLength);
-        }
-        ByteBuf result = rowMatchingPreferred ? compressWithRowMatching(input) : compressWithZstd(input);
-        double ratio = (double) result.writerIndex() / inputLength;
+        ByteBuf result = compressPage(input, trial ? runTrial(input, matches) : preferredParser, matches);
+        double ratio = (double) result.writerIndex() / input.writerIndex();
+        trialRatio = trial ? ratio : trialRatio;
         ratioChanged = ratio > trialRatio * RATIO_CHANGE_FACTOR || ratio < trialRatio / RATIO_CHANGE_FACTOR;
-        return selectIfSmaller(result, inputLength);
+        return selectIfSmaller(result, input.writerIndex());
     }
 
-    private ByteBuf runTrial(ByteBuf input) {
-        ByteBuf rowsResult = compressWithRowMatching(input);
-        ByteBuf zstdResult = compressWithZstd(input);
-        rowMatchingPreferred = rowsResult.writerIndex() < zstdResult.writerIndex();
-        ByteBuf result = rowMatchingPreferred ? rowsResult : zstdResult;
-        trialRatio = (double) result.writerIndex() / input.writerIndex();
+    private Parser runTrial(ByteBuf input, @Nullable Matches matches) {
+        int bestLength = Integer.MAX_VALUE;
+        for (Parser parser : EnumSet.range(Parser.ZSTD_LEVEL_1, Parser.ROW_SEARCH)) {
+            int length = compressPage(input, parser, null).writerIndex();
+            if (length < bestLength) {
+                bestLength = length;
+                fallbackParser = parser;
+            }
+        }
+        boolean tracesAreBest = matches != null && compressWithMatches(input, matches).writerIndex() <= bestLength * MAX_TRACES_FACTOR;
+        preferredParser = tracesAreBest ? Parser.TRACES : fallbackParser;
+        trialHadTraces = matches != null;
         pageCountSinceTrial = 0;
-        return result;
+        return preferredParser;
+    }
+
+    private ByteBuf compressPage(ByteBuf input, Parser parser, @Nullable Matches matches) {
+        return switch (parser) {
+            case TRACES -> matches == null ? compressPage(input, fallbackParser, null) : compressWithMatches(input, matches);
+            case ROW_SEARCH -> compressWithMatches(input, null);
+            default -> compressWithZstd(input, parser);
+        };
     }
 
     @Override
@@ -107,21 +149,25 @@ final class PageCompressor implements AutoCloseable {
 
     /** Like {@link #tryCompress}, but also when that saves nothing. */
     ByteBuf compressWithZstd(ByteBuf input) {
+        return compressWithZstd(input, Parser.ZSTD_LEVEL_1);
+    }
+
+    private ByteBuf compressWithZstd(ByteBuf input, Parser parser) {
         if (context == null) {
-            context = new ZstdCompressCtx().setLevel(LEVEL);
+            context = new ZstdCompressCtx();
         }
+        context.setLevel(parser.level).setMinMatch(parser.minMatchBytes);
         int inputLength = input.writerIndex();
         compressed.clear().ensureWritable((int) Zstd.compressBound(inputLength));
         return compressed.writerIndex(
                 context.compressByteArray(compressed.array(), 0, compressed.capacity(), input.array(), 0, inputLength));
     }
 
-    private ByteBuf compressWithRowMatching(ByteBuf input) {
+    private ByteBuf compressWithMatches(ByteBuf input, @Nullable Matches matches) {
         if (rowCompressor == null) {
             rowCompressor = new RowCompressor();
         }
-        rowsOutput = ByteArrays.grow(rowsOutput, (int) Zstd.compressBound(input.writerIndex()), 0);
-        int length = rowCompressor.compressBytes(input.array(), input.writerIndex(), rowsOutput);
-        return Unpooled.wrappedBuffer(rowsOutput).writerIndex(length);
+        compressed.clear().ensureWritable((int) Zstd.compressBound(input.writerIndex()));
+        return compressed.writerIndex(rowCompressor.compressBytes(input.array(), input.writerIndex(), matches, compressed.array()));
     }
 }

@@ -1,45 +1,65 @@
 package io.tierstream.chunk;
 
+import org.jspecify.annotations.Nullable;
+import io.tierstream.compression.Matches;
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.template.Trace;
 import java.nio.ByteBuffer;
 
 /**
- * The concatenated bytes of a page's entries, which are still in the input buffers.
+ * The concatenated values of a page's rows, which are still in the input buffers.
  *
- * @param length the total length of the entries in {@code [startIndex, endIndex)}
+ * @param length the total plain length of the rows in {@code [startIndex, endIndex)}
  */
-record PagePayload(BinaryColumn entries, int startIndex, int endIndex, int length) {
+record PagePayload(EventValues values, int startIndex, int endIndex, int length) {
+    /** Appends the plain values to a heap buffer. Returns their matches if there is a {@code matcher} and every value has a trace. */
+    @Nullable
+    Matches unpackTo(ByteBuf output, @Nullable TraceMatcher matcher) {
+        byte[] page = output.ensureWritable(length + EventValues.PADDING_BYTES).array();
+        int pageIndex = output.writerIndex();
+        TraceMatcher activeMatcher = matcher == null ? null : matcher.startPage();
+        for (int rowIndex = startIndex; rowIndex < endIndex; rowIndex++) {
+            int valueLength = values.getLength(rowIndex);
+            if (valueLength > 0) {
+                Trace trace = values.copyValue(rowIndex, page, pageIndex);
+                if (trace == null) {
+                    activeMatcher = null;
+                } else if (activeMatcher != null) {
+                    activeMatcher.addRow(trace, page, pageIndex);
+                }
+                pageIndex += valueLength;
+            }
+        }
+        output.writerIndex(pageIndex);
+        return activeMatcher == null ? null : activeMatcher.getMatches();
+    }
+
+    /** Appends the values, none of which is packed. */
     void writeTo(ByteBuf output) {
         ByteBuffer target = appendRange(length, output);
         int targetIndex = 0;
-        for (int entryIndex = startIndex; entryIndex < endIndex; entryIndex++) {
-            if ((entryIndex - startIndex) % Prefetcher.GROUP_SIZE == 0) {
-                entries.prefetchEntries(entryIndex, Math.min(entryIndex + Prefetcher.GROUP_SIZE, endIndex));
-            }
-            int entryLength = entries.getLength(entryIndex);
-            if (entryLength > 0) {
-                entries.copyBytes(entryIndex, 0, entryLength, target, targetIndex);
-                targetIndex += entryLength;
-            }
+        for (int rowIndex = startIndex; rowIndex < endIndex; rowIndex++) {
+            values.copyPlainBytes(rowIndex, 0, values.getLength(rowIndex), target, targetIndex);
+            targetIndex += values.getLength(rowIndex);
         }
     }
 
-    /** Appends {@code rangeCount} evenly spaced ranges of {@code rangeLength} bytes, which must fit in the payload. */
+    /** Appends {@code rangeCount} evenly spaced ranges of {@code rangeLength} bytes, which must fit in the payload. No value is packed. */
     void writeSample(int rangeCount, int rangeLength, ByteBuf output) {
         ByteBuffer target = appendRange(rangeCount * rangeLength, output);
         int targetIndex = 0;
-        int entryIndex = startIndex;
-        int entryPosition = 0;
+        int rowIndex = startIndex;
+        int rowPosition = 0;
         for (int rangeIndex = 0; rangeIndex < rangeCount; rangeIndex++) {
-            // An odd stride does not fall on the same field of every entry when their length is a power of two.
+            // An odd stride does not fall on the same field of every value when their length is a power of two.
             int position = rangeIndex * ((length / rangeCount - 1) | 1);
             int endPosition = position + rangeLength;
             while (position < endPosition) {
-                while (entryPosition + entries.getLength(entryIndex) <= position) {
-                    entryPosition += entries.getLength(entryIndex++);
+                while (rowPosition + values.getLength(rowIndex) <= position) {
+                    rowPosition += values.getLength(rowIndex++);
                 }
-                int copiedLength = Math.min(endPosition, entryPosition + entries.getLength(entryIndex)) - position;
-                entries.copyBytes(entryIndex, position - entryPosition, copiedLength, target, targetIndex);
+                int copiedLength = Math.min(endPosition, rowPosition + values.getLength(rowIndex)) - position;
+                values.copyPlainBytes(rowIndex, position - rowPosition, copiedLength, target, targetIndex);
                 targetIndex += copiedLength;
                 position += copiedLength;
             }

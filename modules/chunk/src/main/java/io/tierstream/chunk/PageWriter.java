@@ -80,8 +80,7 @@ final class PageWriter {
     /** Writes a page whose values are {@code body} followed by {@code payload}. It may append to {@code body}. */
     void writeDataPage(DataPageHeaderV2 dataHeader, ByteBuf levels, ByteBuf body, PagePayload payload) {
         if (previousPageCompressed || !compressor.isIncompressible(payload)) {
-            payload.writeTo(body);
-            writeEncodedPage(dataHeader, levels, body, compressor.tryCompressRows(body));
+            writeEncodedPage(dataHeader, levels, body, compressor.tryCompressRows(body, payload));
         } else {
             int length = levels.writerIndex() + body.writerIndex() + payload.length();
             writeUnbufferedPage(

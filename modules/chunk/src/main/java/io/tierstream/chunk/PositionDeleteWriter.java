@@ -79,7 +79,7 @@ public final class PositionDeleteWriter implements AutoCloseable {
         pendingIndexes.clear();
         List<ColumnMetaData> columns = List.of(
                 writer.writeConstantText(SCHEMA.getColumn(FILE_PATH_FIELD_ID), chunkUrl, rowIndexes.length),
-                writer.writeLongs(SCHEMA.getColumn(POSITION_FIELD_ID), rowIndexes));
+                writer.writeLongs(SCHEMA.getColumn(POSITION_FIELD_ID), rowIndexes, rowIndexes.length));
         groups.add(ChunkFooter.createRowGroup(fileOffset, rowIndexes.length, columns));
     }
 }

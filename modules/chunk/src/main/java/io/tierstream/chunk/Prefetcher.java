@@ -15,6 +15,8 @@ final class Prefetcher {
     /** The headers of a group's items must stay in the level 2 cache, and their pages in the TLB. */
     private static final int MAX_GROUP_BYTES = 2 << 20;
 
+    private static final int CACHE_LINE_BYTES = 64;
+
     private final LengthReader lengthReader;
     private final int headerBytes;
     private final ByteBuffer[] buffers = new ByteBuffer[GROUP_SIZE];
@@ -32,7 +34,7 @@ final class Prefetcher {
         int getLength(ByteBuffer buffer, int index);
     }
 
-    /** {@code headerBytes} is the prefix of each item to load, and at most a cache line. */
+    /** {@code headerBytes} is the prefix of each item to load. */
     Prefetcher(LengthReader lengthReader, int headerBytes) {
         this.lengthReader = lengthReader;
         this.headerBytes = headerBytes;
@@ -57,7 +59,9 @@ final class Prefetcher {
             for (int number = 0; number < rangeCount; number++) {
                 ByteBuffer buffer = buffers[number];
                 int index = indexes[number];
-                loadedSum += buffer.get(Math.min(index + headerBytes, endIndexes[number]) - 1);
+                for (int length = headerBytes; length > 0; length -= CACHE_LINE_BYTES) {
+                    loadedSum += buffer.get(Math.min(index + length, endIndexes[number]) - 1);
+                }
                 indexes[number] = index + lengthReader.getLength(buffer, index);
             }
         }

@@ -30,36 +30,42 @@ public final class SliceInput {
 
     private final String streamName;
     private final long segmentId;
-    private final List<ByteBuf> borrowedBuffers = new ArrayList<>();
-    private ByteBuffer[] buffers = new ByteBuffer[1];
+    private BlockBuffer[] buffers;
 
     /** For each block: the start and end index of its records in the halves of one element, and its append time in the next. */
-    private long[] blockFields = new long[LONGS_PER_BLOCK];
+    private long[] blockFields;
 
     private int blockCount;
     private long firstOffset;
     private int eventCount;
     private int recordBytes;
+    private int packedBlockBytes;
     private @Nullable Long previousAppendTimeMicros;
 
     public SliceInput(String streamName, long segmentId) {
+        this(streamName, segmentId, 1);
+    }
+
+    /** {@code expectedBlockCount} is at least 1, and only sizes arrays. */
+    public SliceInput(String streamName, long segmentId, int expectedBlockCount) {
+        buffers = new BlockBuffer[expectedBlockCount];
+        blockFields = new long[LONGS_PER_BLOCK * expectedBlockCount];
         this.streamName = streamName;
         this.segmentId = segmentId;
     }
 
     /**
-     * Adds the block at {@code blockIndex}, whose records have been validated. A block without events is ignored.
+     * Adds the block at {@code blockIndex}, whose records have been validated and are plain. A block without events is ignored.
      *
      * @throws IllegalArgumentException when the block belongs to another segment, does not start at the end of the
      *     previous block, or makes the slice exceed {@link #MAX_RECORD_BYTES}; the input is then unchanged
      */
     public void addBlock(ByteBuf buffer, int blockIndex) {
-        addBlock(buffer.nioBuffer(blockIndex, buffer.capacity() - blockIndex).slice(), 0);
-        borrowedBuffers.add(buffer);
+        addBlock(new BlockBuffer(buffer, BlockBuffer.NO_DICTIONARIES), blockIndex);
     }
 
-    /** Adds a block of a view, whose buffer the caller checks as {@link #checkBuffers} does. */
-    void addBlock(ByteBuffer buffer, int blockIndex) {
+    void addBlock(BlockBuffer blocks, int blockIndex) {
+        ByteBuffer buffer = blocks.getView();
         int blockEventCount = EventBlock.getEventCount(buffer, blockIndex);
         if (blockEventCount == 0) {
             return;
@@ -75,7 +81,7 @@ public final class SliceInput {
                     .formatted(segmentId, blockOffset, firstOffset + eventCount));
         }
         int blockLength = EventBlock.getLength(buffer, blockIndex);
-        long newRecordBytes = (long) recordBytes + blockLength - EventBlock.HEADER_BYTES;
+        long newRecordBytes = (long) recordBytes + blocks.computeRecordBytes(blockIndex);
         if (newRecordBytes > MAX_RECORD_BYTES) {
             throw new IllegalArgumentException("recordBytes=%d of a slice of segmentId=%d exceeds the limit of %d"
                     .formatted(newRecordBytes, segmentId, MAX_RECORD_BYTES));
@@ -87,10 +93,11 @@ public final class SliceInput {
         blockFields[LONGS_PER_BLOCK * blockCount] =
                 (long) EventBlock.getRecordsIndex(blockIndex) << Integer.SIZE | (blockIndex + blockLength);
         blockFields[LONGS_PER_BLOCK * blockCount + 1] = EventBlock.getAppendTimeMicros(buffer, blockIndex);
-        buffers[blockCount++] = buffer;
+        buffers[blockCount++] = blocks;
         firstOffset = blockOffset - eventCount;
         eventCount += blockEventCount;
         recordBytes = (int) newRecordBytes;
+        packedBlockBytes += blocks.mayHavePackedValues() ? blockLength - EventBlock.HEADER_BYTES : 0;
     }
 
     /**
@@ -155,14 +162,14 @@ public final class SliceInput {
         return eventCount;
     }
 
-    /** Returns the total length of the event records, without block headers. */
+    /** Returns the total length of the event records, with plain values and without block headers. */
     public int getRecordBytes() {
         return recordBytes;
     }
 
-    /** Throws if a buffer has been released, which reading its view does not detect. */
-    void checkBuffers() {
-        borrowedBuffers.forEach(ByteBufUtil::ensureAccessible);
+    /** Returns an upper bound on the total length of the packed values. */
+    int getPackedBlockBytes() {
+        return packedBlockBytes;
     }
 
     long getFirstOffset() {
@@ -179,7 +186,7 @@ public final class SliceInput {
         return blockCount;
     }
 
-    ByteBuffer getBuffer(int blockNumber) {
+    BlockBuffer getBuffer(int blockNumber) {
         return buffers[blockNumber];
     }
 

@@ -1,5 +1,6 @@
 package io.tierstream.chunk;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.model.Slice;
@@ -14,16 +15,18 @@ final class SliceWriter {
     private final String objectKey;
     private final StreamConfig config;
     private final ChunkOutput output;
-    private final PageCompressor compressor;
+    private final EventValues values;
+    private final SortedRows rows;
     private final ColumnWriter writer;
     private final ParquetSchema schema;
     private final ChunkFooter footer;
 
-    SliceWriter(String objectKey, StreamConfig config, ChunkOutput output, PageCompressor compressor) {
+    SliceWriter(String objectKey, StreamConfig config, ChunkOutput output, PageCompressor compressor, EventValues values) {
         this.objectKey = objectKey;
         this.config = config;
         this.output = output;
-        this.compressor = compressor;
+        this.values = values;
+        rows = new SortedRows(values, compressor);
         writer = new ColumnWriter(new PageWriter(output, compressor));
         schema = ParquetSchema.convertColumns(config.columns());
         footer = new ChunkFooter(schema.elements());
@@ -34,8 +37,7 @@ final class SliceWriter {
     }
 
     Slice writeSlice(SliceInput input) {
-        input.checkBuffers();
-        var rows = new SortedRows(input, compressor);
+        rows.loadSlice(input);
         long byteOffset = output.getFileOffset();
         output.resetChecksum();
         output.reserveBytes(Integer.BYTES).writeMedium(ChunkFormat.SLICE_MAGIC).writeByte(ChunkFormat.VERSION);
@@ -46,11 +48,10 @@ final class SliceWriter {
                 Math.toIntExact(output.getFileOffset() - byteOffset),
                 output.getChecksum(),
                 rows.copyKey(Math.min(rowIndex, input.getEventCount() - 1))));
-        List<ColumnMetaData> columns = new ArrayList<>(writeLeadingColumns(input, rows));
-        BinaryColumn values = rows.collectValues();
-        columns.add(writer.writeBinaries(values, boundaryListener));
+        List<ColumnMetaData> columns = new ArrayList<>(writeLeadingColumns(input));
+        columns.add(writer.writeValues(values, boundaryListener));
         if (!config.columns().isEmpty()) {
-            writeDeclaredColumns(values, columns);
+            writeDeclaredColumns(columns);
         }
         footer.addRowGroup(firstPageOffset, input.getEventCount(), rows.isInKeyOrder(), columns);
         byte[] pageIndex = rows.isInKeyOrder() && boundaries.size() > 2
@@ -73,29 +74,32 @@ final class SliceWriter {
                 input.getPreviousAppendTimeMicros());
     }
 
-    private List<ColumnMetaData> writeLeadingColumns(SliceInput input, SortedRows rows) {
+    private List<ColumnMetaData> writeLeadingColumns(SliceInput input) {
+        int rowCount = input.getEventCount();
         HeaderColumns headers = rows.collectHeaders();
         return List.of(
-                writer.writeConstantText(BuiltInColumns.STREAM, input.getStreamName(), input.getEventCount()),
-                writer.writeSegmentId(input.getSegmentId(), input.getEventCount()),
-                writer.writeLongs(BuiltInColumns.EVENT_OFFSET, rows.collectOffsets()),
+                writer.writeConstantText(BuiltInColumns.STREAM, input.getStreamName(), rowCount),
+                writer.writeSegmentId(input.getSegmentId(), rowCount),
+                writer.writeLongs(BuiltInColumns.EVENT_OFFSET, rows.collectOffsets(), rowCount),
                 rows.isInKeyOrder()
-                        ? writer.writeKeys(rows.getKeys(), rows.collectKeyIds())
-                        : writer.writeInterned(BuiltInColumns.KEY, rows.getKeys(), rows.collectKeyIds()),
-                writer.writeLongs(BuiltInColumns.APPEND_TIME, rows.collectAppendTimes()),
-                writer.writeLongs(BuiltInColumns.EVENT_TIME, rows.collectEventTimes()),
-                writer.writeBinaries(headers.names(), entryIndex -> {}),
-                writer.writeBinaries(headers.values(), entryIndex -> {}));
+                        ? writer.writeKeys(rows.getKeys(), rows.collectKeyIds(), rowCount)
+                        : writer.writeInterned(BuiltInColumns.KEY, rows.getKeys(), rows.collectKeyIds(), rowCount),
+                writer.writeLongs(BuiltInColumns.APPEND_TIME, rows.collectAppendTimes(), rowCount),
+                writer.writeLongs(BuiltInColumns.EVENT_TIME, rows.collectEventTimes(), rowCount),
+                headers == null ? writer.writeNulls(BuiltInColumns.HEADER_NAME, rowCount) : writer.writeRepeated(headers.names()),
+                headers == null ? writer.writeNulls(BuiltInColumns.HEADER_VALUE, rowCount) : writer.writeRepeated(headers.values()));
     }
 
-    private void writeDeclaredColumns(BinaryColumn values, List<ColumnMetaData> columns) {
-        var extractor = new FieldExtractor(config.columns(), values.getEntryCount());
-        for (int rowIndex = 0; rowIndex < values.getEntryCount(); rowIndex++) {
-            byte[] value = values.copyEntry(rowIndex);
-            if (value == null) {
+    private void writeDeclaredColumns(List<ColumnMetaData> columns) {
+        var extractor = new FieldExtractor(config.columns(), values.getRowCount());
+        byte[] value = {};
+        for (int rowIndex = 0; rowIndex < values.getRowCount(); rowIndex++) {
+            if (values.isNull(rowIndex)) {
                 extractor.addNullRow();
             } else {
-                extractor.addRow(value, 0, value.length);
+                value = ByteArrays.grow(value, values.getLength(rowIndex) + EventValues.PADDING_BYTES, 0);
+                values.copyValue(rowIndex, value, 0);
+                extractor.addRow(value, 0, values.getLength(rowIndex));
             }
         }
         for (ExtractedColumn column : extractor.getColumns()) {

@@ -1,5 +1,6 @@
 package io.tierstream.chunk;
 
+import org.jspecify.annotations.Nullable;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.EventTimeRanges;
@@ -9,50 +10,72 @@ import java.util.Arrays;
 /**
  * The events of a {@link SliceInput} in (key, offset) order, as columns. One pass in append order reads every record
  * header; a counting sort by the rank of each distinct key then gives the row order. Small incompressible values stay
- * in append order. It borrows the input's buffers.
+ * in append order. It borrows the input's buffers, and reuses its arrays for the next slice. Not thread-safe.
  */
 final class SortedRows {
-    private static final int NULL_LENGTH = -1;
-
     /** Key order costs about 5 bytes an event in offsets and times, which is under 3% of larger values. */
     private static final int MAX_APPEND_ORDER_VALUE_BYTES = 192;
 
     /** The prefix of a record that holds its header, a key of a usual length and its event time. */
     private static final int PREFETCHED_RECORD_BYTES = 48;
 
-    private final SliceInput input;
-    private final KeyDictionary keys = new KeyDictionary();
+    /** A packed value is copied as its record is scanned. */
+    private static final int PREFETCHED_PACKED_RECORD_BYTES = 240;
+
+    private final EventValues values;
+    private final PageCompressor compressor;
+    private final EventRecord.Cursor cursor = new EventRecord.Cursor();
+    private KeyDictionary keys = new KeyDictionary();
+    private int eventCount;
+    private long firstOffset;
+    private boolean keyOrder;
 
     // Indexed by event, in append order.
-    private final ByteBuffer[] buffers;
-    private final int[] keyIds;
-    private final int[] valueIndexes;
-    private final int[] valueLengths;
-    private final int[] headersLengths;
-    private final long[] appendTimes;
-    private final long[] eventTimes;
+    private int[] keyIds = {};
+    private long[] appendTimes = {};
+    private long[] eventTimes = {};
+    private int[] headersLengths = {};
+
+    private boolean anyHeaders;
+    private boolean anyEventTime;
 
     /** The index of each row's event. */
-    private final int[] eventIndexes;
+    private int[] eventIndexes = {};
 
-    private final boolean keyOrder;
+    // The results of the methods that collect a column, which are valid until the next call and may be longer than it.
+    private int[] intColumn = {};
+    private long[] longColumn = {};
 
-    SortedRows(SliceInput input, PageCompressor compressor) {
-        this.input = input;
-        int eventCount = input.getEventCount();
-        buffers = new ByteBuffer[eventCount];
-        keyIds = new int[eventCount];
-        valueIndexes = new int[eventCount];
-        valueLengths = new int[eventCount];
-        headersLengths = new int[eventCount];
-        appendTimes = new long[eventCount];
-        eventTimes = new long[eventCount];
-        eventIndexes = new int[eventCount];
-        scanBlocks();
+    /** Loading a slice fills {@code values}. */
+    SortedRows(EventValues values, PageCompressor compressor) {
+        this.values = values;
+        this.compressor = compressor;
+    }
+
+    void loadSlice(SliceInput input) {
+        eventCount = input.getEventCount();
+        firstOffset = input.getFirstOffset();
+        if (eventIndexes.length < eventCount) {
+            int capacity = Math.max(eventCount, 2 * eventIndexes.length);
+            keyIds = new int[capacity];
+            appendTimes = new long[capacity];
+            eventTimes = new long[capacity];
+            headersLengths = new int[capacity];
+            eventIndexes = new int[capacity];
+            intColumn = new int[capacity];
+            longColumn = new long[capacity];
+        }
+        keys = new KeyDictionary();
+        values.startSlice(input, eventIndexes);
+        anyEventTime = false;
+        anyHeaders = false;
+        scanBlocks(input);
         sortEvents();
-        keyOrder = !isAppendOrderSmaller(compressor);
+        keyOrder = !isAppendOrderSmaller();
         if (!keyOrder) {
-            Arrays.setAll(eventIndexes, rowIndex -> rowIndex);
+            for (int rowIndex = 0; rowIndex < eventCount; rowIndex++) {
+ eventIndexes[rowIndex] = rowIndex;
+}
         }
     }
 
@@ -71,19 +94,17 @@ final class SortedRows {
     }
 
     int[] collectKeyIds() {
-        int[] column = new int[eventIndexes.length];
-        for (int rowIndex = 0; rowIndex < column.length; rowIndex++) {
-            column[rowIndex] = keyIds[eventIndexes[rowIndex]];
+        for (int rowIndex = 0; rowIndex < eventCount; rowIndex++) {
+            intColumn[rowIndex] = keyIds[eventIndexes[rowIndex]];
         }
-        return column;
+        return intColumn;
     }
 
     long[] collectOffsets() {
-        long[] column = new long[eventIndexes.length];
-        for (int rowIndex = 0; rowIndex < column.length; rowIndex++) {
-            column[rowIndex] = input.getFirstOffset() + eventIndexes[rowIndex];
+        for (int rowIndex = 0; rowIndex < eventCount; rowIndex++) {
+            longColumn[rowIndex] = firstOffset + eventIndexes[rowIndex];
         }
-        return column;
+        return longColumn;
     }
 
     long[] collectAppendTimes() {
@@ -95,99 +116,89 @@ final class SortedRows {
     }
 
     EventTimeRanges coverEventTimes() {
-        return EventTimeRanges.coverTimes(eventTimes, EventRecord.NO_EVENT_TIME);
+        return EventTimeRanges.coverTimes(Arrays.copyOf(eventTimes, anyEventTime ? eventCount : 0), EventRecord.NO_EVENT_TIME);
     }
 
+    /** Returns null if no event has a header. */
+    @Nullable
     HeaderColumns collectHeaders() {
-        HeaderColumns headers = HeaderColumns.create(eventIndexes.length);
-        for (int eventIndex : eventIndexes) {
-            int length = headersLengths[eventIndex];
-            headers.addRow(buffers[eventIndex], valueIndexes[eventIndex] - length, length);
+        if (!anyHeaders) {
+            return null;
+        }
+        HeaderColumns headers = HeaderColumns.create(eventCount);
+        for (int rowIndex = 0; rowIndex < eventCount; rowIndex++) {
+            int length = headersLengths[eventIndexes[rowIndex]];
+            headers.addRow(values.getView(rowIndex), values.getByteIndex(rowIndex) - length, length);
         }
         return headers;
     }
 
-    BinaryColumn collectValues() {
-        var column = new BinaryColumn(BuiltInColumns.VALUE, eventIndexes.length);
-        for (int eventIndex : eventIndexes) {
-            if (valueLengths[eventIndex] == NULL_LENGTH) {
-                column.addNull(0, 0);
-            } else {
-                column.addValue(0, buffers[eventIndex], valueIndexes[eventIndex], valueLengths[eventIndex]);
-            }
+    private long[] permuteToRowOrder(long[] column) {
+        for (int rowIndex = 0; rowIndex < eventCount; rowIndex++) {
+            longColumn[rowIndex] = column[eventIndexes[rowIndex]];
         }
-        return column;
+        return longColumn;
     }
 
-    private long[] permuteToRowOrder(long[] values) {
-        long[] column = new long[eventIndexes.length];
-        for (int rowIndex = 0; rowIndex < column.length; rowIndex++) {
-            column[rowIndex] = values[eventIndexes[rowIndex]];
-        }
-        return column;
-    }
-
-    private void scanBlocks() {
-        var prefetcher = new Prefetcher(EventRecord.Cursor::getLength, PREFETCHED_RECORD_BYTES);
-        var cursor = new EventRecord.Cursor();
+    private void scanBlocks(SliceInput input) {
         int eventIndex = 0;
         int prefetchedCount = 0;
+        var prefetcher = new Prefetcher(EventRecord.Cursor::getLength, input.getPackedBlockBytes() > 0 ? PREFETCHED_PACKED_RECORD_BYTES : PREFETCHED_RECORD_BYTES);
         for (int blockNumber = 0; blockNumber < input.getBlockCount(); blockNumber++) {
             if (blockNumber == prefetchedCount) {
-                prefetchedCount = prefetchBlocks(prefetcher, blockNumber);
+                prefetchedCount = prefetchBlocks(prefetcher, input, blockNumber);
             }
-            ByteBuffer buffer = input.getBuffer(blockNumber);
+            BlockBuffer buffer = input.getBuffer(blockNumber);
             int endIndex = input.getEndIndex(blockNumber);
             for (int index = input.getRecordsIndex(blockNumber); index < endIndex; index = cursor.getEndIndex()) {
                 appendTimes[eventIndex] = input.getAppendTimeMicros(blockNumber);
-                scanRecord(eventIndex++, cursor, buffer, index);
+                scanRecord(eventIndex++, buffer, index);
             }
         }
     }
 
     /** Loads the record headers of a group of blocks, and returns the number of the block that follows it. */
-    private int prefetchBlocks(Prefetcher prefetcher, int firstNumber) {
+    private static int prefetchBlocks(Prefetcher prefetcher, SliceInput input, int firstNumber) {
         int number = firstNumber;
         for (; number < input.getBlockCount() && !prefetcher.isGroupFull(); number++) {
-            prefetcher.addRange(input.getBuffer(number), input.getRecordsIndex(number), input.getEndIndex(number));
+            BlockBuffer buffer = input.getBuffer(number);
+            buffer.checkAccessible();
+            prefetcher.addRange(buffer.getView(), input.getRecordsIndex(number), input.getEndIndex(number));
         }
         prefetcher.loadGroup();
         return number;
     }
 
-    private void scanRecord(int eventIndex, EventRecord.Cursor cursor, ByteBuffer buffer, int recordIndex) {
-        cursor.readRecord(buffer, recordIndex);
-        buffers[eventIndex] = buffer;
+    private void scanRecord(int eventIndex, BlockBuffer buffer, int recordIndex) {
+        cursor.readRecord(buffer.getView(), recordIndex);
         keyIds[eventIndex] = cursor.isKeyNull()
                 ? KeyDictionary.NULL_KEY_ID
-                : keys.internKey(buffer, EventRecord.getKeyIndex(recordIndex), cursor.getKeyLength());
-        valueIndexes[eventIndex] = cursor.getValueIndex();
-        valueLengths[eventIndex] = cursor.isValueNull() ? NULL_LENGTH : cursor.getEndIndex() - cursor.getValueIndex();
+                : keys.internKey(buffer.getView(), EventRecord.getKeyIndex(recordIndex), cursor.getKeyLength());
+        values.setValue(eventIndex, buffer, cursor);
         headersLengths[eventIndex] = cursor.getHeadersLength();
         eventTimes[eventIndex] = cursor.getEventTimeMicros();
+        anyHeaders |= cursor.getHeadersLength() > 0;
+        anyEventTime |= cursor.getEventTimeMicros() != EventRecord.NO_EVENT_TIME;
     }
 
-    /** Samples the values in key order, in which those of one key are adjacent. */
-    private boolean isAppendOrderSmaller(PageCompressor compressor) {
-        int eventCount = keyIds.length;
+    /** Samples the values in key order, in which those of one key are adjacent and null keys are first. */
+    private boolean isAppendOrderSmaller() {
         int valueBytes = 0;
-        for (int eventIndex = 0; eventIndex < eventCount; eventIndex++) {
-            if (keyIds[eventIndex] == KeyDictionary.NULL_KEY_ID) {
-                return false;
-            }
-            valueBytes += Math.max(0, valueLengths[eventIndex]);
+        for (int rowIndex = 0; rowIndex < eventCount; rowIndex++) {
+            valueBytes += values.getLength(rowIndex);
         }
-        return keys.getKeyCount() > 1
+        return keyIds[eventIndexes[0]] != KeyDictionary.NULL_KEY_ID
+                && keys.getKeyCount() > 1
                 && ColumnWriter.hasEnoughRepeats(keys.getKeyCount(), eventCount)
                 && valueBytes / eventCount <= MAX_APPEND_ORDER_VALUE_BYTES
-                && compressor.isIncompressible(new PagePayload(collectValues(), 0, eventCount, valueBytes));
+                && compressor.isIncompressible(new PagePayload(values, 0, eventCount, valueBytes));
     }
 
     private void sortEvents() {
         int[] sortedKeyIds = keys.sortKeyIds();
         int[] eventCounts = new int[sortedKeyIds.length];
-        for (int keyId : keyIds) {
-            eventCounts[keyId]++;
+        for (int eventIndex = 0; eventIndex < eventCount; eventIndex++) {
+            eventCounts[keyIds[eventIndex]]++;
         }
         int[] nextRowIndexes = new int[sortedKeyIds.length];
         int rowIndex = 0;
@@ -195,7 +206,7 @@ final class SortedRows {
             nextRowIndexes[keyId] = rowIndex;
             rowIndex += eventCounts[keyId];
         }
-        for (int eventIndex = 0; eventIndex < keyIds.length; eventIndex++) {
+        for (int eventIndex = 0; eventIndex < eventCount; eventIndex++) {
             eventIndexes[nextRowIndexes[keyIds[eventIndex]]++] = eventIndex;
         }
     }

@@ -3,6 +3,8 @@ package io.tierstream.chunk;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.protocol.model.Bytes;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Random;
@@ -14,18 +16,14 @@ class PageCompressorTest {
 
     @Test
     void choosesTheMatchFinderAgainSoonAfterTheValuesChange() {
-        byte[] randomBytes = new byte[PAGE_BYTES];
-        new Random(1).nextBytes(randomBytes);
+        Bytes randomBytes = SliceFixture.generateBytes(new Random(1), PAGE_BYTES, 256);
         var generator = new TelemetryGenerator(1);
-        ByteBuf reports = Unpooled.buffer();
-        while (reports.writerIndex() < PAGE_BYTES) {
-            reports.writeBytes(generator.generatePositionReport(0).getArray());
-        }
+        SliceFixture reports = SliceFixture.create(400, index -> null, index -> generator.generatePositionReport(0));
 
         try (var compressor = new PageCompressor();
                 var freshCompressor = new PageCompressor()) {
             int bestLength = measurePage(freshCompressor, reports);
-            assertThat(compressor.tryCompressRows(Unpooled.wrappedBuffer(randomBytes)))
+            assertThat(compressPage(compressor, SliceFixture.create(1, index -> null, index -> randomBytes)))
                     .isNull();
             for (int pageNumber = 1; pageNumber < PAGES_TO_ADAPT; pageNumber++) {
                 assertThat(measurePage(compressor, reports)).isGreaterThan(bestLength);
@@ -36,7 +34,15 @@ class PageCompressorTest {
         }
     }
 
-    private static int measurePage(PageCompressor compressor, ByteBuf page) {
-        return requireNonNull(compressor.tryCompressRows(page)).writerIndex();
+    private static int measurePage(PageCompressor compressor, SliceFixture page) {
+        return requireNonNull(compressPage(compressor, page)).writerIndex();
+    }
+
+    private static ByteBuf compressPage(PageCompressor compressor, SliceFixture page) {
+        try (var values = new EventValues(UnpooledByteBufAllocator.DEFAULT)) {
+            new SortedRows(values, compressor).loadSlice(page.createInput());
+            int length = page.events().stream().mapToInt(event -> event.value().getLength()).sum();
+            return compressor.tryCompressRows(Unpooled.buffer(), new PagePayload(values, 0, values.getRowCount(), length));
+        }
     }
 }

@@ -86,11 +86,11 @@ record SliceFixture(String streamName, long segmentId, List<StoredEvent> events)
     }
 
     static EncodedChunk writeChunk(StreamConfig config, List<SliceFixture> fixtures) {
-        EncodedChunk chunk = ChunkWriter.writeChunk(
-                UnpooledByteBufAllocator.DEFAULT,
-                OBJECT_KEY,
-                config,
-                fixtures.stream().map(SliceFixture::createInput).toList());
+        return writeInputs(config, fixtures.stream().map(SliceFixture::createInput).toList());
+    }
+
+    static EncodedChunk writeInputs(StreamConfig config, List<SliceInput> inputs) {
+        EncodedChunk chunk = ChunkWriter.writeChunk(UnpooledByteBufAllocator.DEFAULT, OBJECT_KEY, config, inputs);
         byte[] content = ByteBufUtil.getBytes(chunk.content());
         chunk.content().release();
         return new EncodedChunk(Unpooled.wrappedBuffer(content), chunk.slices());

@@ -5,6 +5,8 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import com.github.luben.zstd.SequenceProducer;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -16,7 +18,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 
 /**
- * Writes standard zstd frames, with the sequences of a {@link RowMatchFinder} and the entropy coding of the zstd library.
+ * Writes standard zstd frames, with given {@link Matches} or those of a {@link RowMatchFinder}, and the entropy coding of the zstd library.
  * It owns native memory until it is closed. Confined to the thread that created it.
  */
 @SuppressWarnings("restricted")
@@ -24,7 +26,7 @@ public final class RowCompressor implements AutoCloseable {
     /** {@code ZSTD_SEQUENCE_PRODUCER_ERROR}, after which zstd fails the compression. */
     private static final long PRODUCER_ERROR = -1;
 
-    private static final ThreadLocal<RowMatchFinder> MATCH_FINDERS = ThreadLocal.withInitial(RowMatchFinder::new);
+    private static final ThreadLocal<BlockParser> PARSERS = ThreadLocal.withInitial(BlockParser::new);
     private static final long PRODUCER_ADDRESS = createProducerStub();
 
     private final Arena arena = Arena.ofConfined();
@@ -37,14 +39,19 @@ public final class RowCompressor implements AutoCloseable {
     /** The input followed by the output. zstd-jni pins heap arrays, and a thread must not run Java code meanwhile. */
     private MemorySegment scratch = MemorySegment.NULL;
 
-    /** Compresses the first {@code length} bytes of {@code input}. {@code output} must hold their compression bound. */
-    public int compressBytes(byte[] input, int length, byte[] output) {
+    /**
+     * Compresses the first {@code length} bytes of {@code input}. {@code output} must hold their compression bound.
+     *
+     * @param matches those of {@code input}, or null to search for them
+     */
+    public int compressBytes(byte[] input, int length, @Nullable Matches matches, byte[] output) {
         int outputCapacity = (int) Zstd.compressBound(length);
         long requiredBytes = (long) length + outputCapacity;
         if (scratch.byteSize() < requiredBytes) {
             scratch = arena.allocate(requiredBytes + requiredBytes / 4);
         }
         MemorySegment.copy(input, 0, scratch, JAVA_BYTE, 0, length);
+        PARSERS.get().startFrame(scratch.address(), length, matches);
         var buffer = scratch.asByteBuffer();
         int outputLength = context.compressDirectByteBuffer(buffer, length, outputCapacity, buffer, 0, length);
         MemorySegment.copy(scratch, JAVA_BYTE, length, output, 0, outputLength);
@@ -78,13 +85,40 @@ public final class RowCompressor implements AutoCloseable {
     /** Called by zstd for each block. An exception must not unwind native frames, since that ends the process. */
     static long produceSequences(MemorySegment output, long maxSequenceCount, MemorySegment input, long length) {
         try {
-            RowMatchFinder finder = MATCH_FINDERS.get();
-            MemorySegment.copy(input.reinterpret(length), JAVA_BYTE, 0, finder.getBlock(), 0, (int) length);
-            int sequenceCount = finder.findSequences((int) length);
-            finder.getSequences().copyTo(output.reinterpret(maxSequenceCount * Sequences.SEQUENCE_BYTES));
-            return sequenceCount;
+            Sequences sequences = PARSERS.get().parseBlock(input.reinterpret(length));
+            sequences.copyTo(output.reinterpret(maxSequenceCount * Sequences.SEQUENCE_BYTES));
+            return sequences.getCount();
         } catch (RuntimeException exception) {
             return PRODUCER_ERROR;
+        }
+    }
+
+    /** Supplies the sequences of the frame that its thread is compressing. */
+    private static final class BlockParser {
+        private final RowMatchFinder finder = new RowMatchFinder();
+        private long inputAddress;
+        private int inputLength;
+        private @Nullable Matches matches;
+        private int matchNumber;
+
+        void startFrame(long address, int length, @Nullable Matches knownMatches) {
+            inputLength = length;
+            inputAddress = address;
+            matches = knownMatches;
+            matchNumber = 1;
+        }
+
+        /** zstd compresses a whole input in place, so a block's address gives its index. */
+        Sequences parseBlock(MemorySegment block) {
+            int length = (int) block.byteSize();
+            if (matches == null) {
+                MemorySegment.copy(block, JAVA_BYTE, 0, finder.getBlock(), 0, length);
+                finder.findSequences(length);
+            } else {
+                int blockIndex = Objects.checkFromIndexSize(Math.toIntExact(block.address() - inputAddress), length, inputLength);
+                matchNumber = matches.convertBlock(matchNumber, blockIndex, blockIndex + length, finder.getSequences());
+            }
+            return finder.getSequences();
         }
     }
 

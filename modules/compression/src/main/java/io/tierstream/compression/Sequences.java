@@ -51,6 +51,11 @@ final class Sequences {
         return endIndex;
     }
 
+    void addMatch(int literalLength, int offset, int matchLength) {
+        fields[2 * count] = packIntegers(offset, literalLength);
+        fields[2 * count++ + 1] = packIntegers(matchLength, 0);
+    }
+
     /** Adds the sequence that ends a block. */
     void addLastLiterals(int literalLength) {
         fields[2 * count] = packIntegers(0, literalLength);

@@ -20,7 +20,7 @@ class RowCompressorTest {
                 byte[] input = generateRows(length);
                 byte[] output = new byte[(int) Zstd.compressBound(length)];
 
-                int outputLength = compressor.compressBytes(input, length, output);
+                int outputLength = compressor.compressBytes(input, length, null, output);
 
                 assertThat(Arrays.mismatch(Zstd.decompress(Arrays.copyOf(output, outputLength), length), input))
                         .as("first differing index in trial=%d", trial)

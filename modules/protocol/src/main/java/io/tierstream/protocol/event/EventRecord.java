@@ -383,6 +383,10 @@ public final class EventRecord {
             return (flags & NULL_VALUE) != 0;
         }
 
+        public boolean isValuePacked() {
+            return (flags & PACKED_VALUE) != 0;
+        }
+
         public int getKeyLength() {
             return keyLength;
         }

@@ -37,6 +37,9 @@ final class ChunkEncoder {
     /** A chunk is cut at the uncompressed size of this many slices, 1 GiB. It is one buffer, which holds less than 2 GiB. */
     private static final long FULL_SLICES_PER_CHUNK = 64;
 
+    /** A block often has one event. A segment with more events has larger blocks, or several slices. */
+    private static final int MAX_EXPECTED_BLOCKS = 16 << 10;
+
     private static final int MAX_SMALL_CHUNKS = 4;
     private static final int SMALL_STREAMS_PER_SLICE = 4;
 
@@ -46,7 +49,7 @@ final class ChunkEncoder {
     /** An encoded chunk, whose content the receiver owns. */
     record Chunk(String objectKey, ByteBuf content, List<SegmentSlice> slices) {}
 
-    private record SegmentSlices(String objectKey, StreamInfo stream, List<SliceInput> inputs) {}
+    private record SegmentSlices(String objectKey, StreamInfo stream, int eventCount, List<SliceInput> inputs) {}
 
     ChunkEncoder(Window window, ObjectKeys keys, int sliceBytes) {
         this.sliceBytes = sliceBytes;
@@ -65,7 +68,7 @@ final class ChunkEncoder {
             String objectKey = shared && bytesByStream.getOrDefault(stream.streamId(), 0L) < smallBytes
                     ? keys.getSharedChunkKey(window.getFirstIndex())
                     : keys.getWindowChunkKey(stream.streamId(), window.getFirstIndex());
-            segments.put(run.getSegment().getId(), new SegmentSlices(objectKey, stream, new ArrayList<>()));
+            segments.put(run.getSegment().getId(), new SegmentSlices(objectKey, stream, Math.toIntExact(run.getEndOffset() - run.getFirstOffset()), new ArrayList<>()));
         }
     }
 
@@ -73,7 +76,7 @@ final class ChunkEncoder {
     List<Chunk> encodeChunks(ByteBufAllocator allocator, List<ByteBuf> entries) {
         var scanner = new BlockScanner(this::selectInput);
         entries.forEach(
-                entry -> scanner.addBlocks(entry, LogEntry.getBlocksIndex(entry), LogEntry.getBlocksEndIndex(entry)));
+                entry -> scanner.addBlocks(entry, LogEntry.getBlocksIndex(entry), LogEntry.getBlocksEndIndex(entry), LogEntry.readDictionaries(entry)));
         scanner.flush();
         Map<String, LongArrayList> segmentIdsByObject = new LinkedHashMap<>();
         segments.forEach((segmentId, slices) -> segmentIdsByObject
@@ -89,7 +92,7 @@ final class ChunkEncoder {
     private SliceInput selectInput(long segmentId) {
         SegmentSlices slices = segments.get(segmentId);
         if (slices.inputs.isEmpty() || slices.inputs.getLast().isFull(sliceBytes)) {
-            slices.inputs.add(new SliceInput(slices.stream.name(), segmentId));
+            slices.inputs.add(new SliceInput(slices.stream.name(), segmentId, slices.inputs.isEmpty() ? Math.clamp(slices.eventCount, 1, MAX_EXPECTED_BLOCKS) : 1));
         }
         return slices.inputs.getLast();
     }

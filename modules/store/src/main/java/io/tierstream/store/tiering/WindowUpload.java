@@ -12,7 +12,6 @@ import io.tierstream.store.fingerprint.FingerprintEncoder.EncodedObject;
 import io.tierstream.store.index.WindowFingerprints;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.EntryLoader;
-import io.tierstream.store.log.LogEntry;
 import io.tierstream.store.log.LogTruncator;
 import io.tierstream.store.state.StoreRecord.SegmentSlice;
 import io.tierstream.store.state.StoreRecord.WindowTiered;
@@ -176,7 +175,6 @@ final class WindowUpload {
         target.workers().execute(() -> {
             try {
                 EncodedObject fingerprintObject = fingerprintEncoder.encodeObject(workerEntries);
-                workerEntries.replaceAll(WindowUpload::unpackEntry);
                 List<Chunk> chunks = encoder.encodeChunks(loop.getAllocator(), workerEntries);
                 loop.execute(() -> uploadChunks(chunks, fingerprintObject));
             } catch (RuntimeException | OutOfMemoryError failure) {
@@ -190,13 +188,6 @@ final class WindowUpload {
                 workerEntries.forEach(ByteBuf::release);
             }
         });
-    }
-
-    /** Takes ownership of {@code entry}, unless it throws. */
-    private static ByteBuf unpackEntry(ByteBuf entry) {
-        ByteBuf plainEntry = LogEntry.retainPlain(entry);
-        entry.release();
-        return plainEntry;
     }
 
     /** The fingerprint object is uploaded like a chunk without slices. Its key never moves to another bucket. */

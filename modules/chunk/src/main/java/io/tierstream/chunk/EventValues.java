@@ -1,0 +1,166 @@
+package io.tierstream.chunk;
+
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.codec.FlatBuffer;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.PackedValue;
+import io.tierstream.protocol.template.Trace;
+import java.nio.ByteBuffer;
+import io.tierstream.protocol.event.EventRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of a slice. Plain ones stay in the input's buffers until they are copied to a page. Packed ones are short and scattered
+ * over a whole window, so they are first copied together, which saves a second miss of the cache and the TLB for each. It is reused
+ * for the next slice. Not thread-safe.
+ */
+final class EventValues implements AutoCloseable {
+    /** The space that {@link #copyValue} needs after a value. */
+    static final int PADDING_BYTES = PackedValue.OUTPUT_PADDING_BYTES;
+
+    private static final int NULL_LENGTH = -1;
+    private static final int NOT_PACKED = -1;
+
+    private final PackedValue.Decompressor decompressor = PackedValue.openDecompressor();
+
+    private final ByteBuf packedValues;
+    private ByteBuf packedFlatView = Unpooled.EMPTY_BUFFER;
+    private ByteBuffer packedView = ByteBuffer.allocate(0);
+
+    // Indexed by event, in append order.
+    private BlockBuffer[] buffers = {};
+    private int[] byteIndexes = {};
+    private int[] packedIndexes = {};
+    private int[] plainLengths = {};
+    private Bytes[] dictionaries = {};
+
+    /** The index of each row's event. */
+    private int[] eventIndexes = {};
+
+    private int rowCount;
+    private int packedBytes;
+
+    /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
+    @SuppressWarnings("unused")
+    private int prefetchedSum;
+
+    EventValues(ByteBufAllocator allocator) {
+        packedValues = allocator.directBuffer(0);
+    }
+
+    /** The caller fills {@code rowOrder} with event indexes before it reads rows. */
+    void startSlice(SliceInput input, int[] rowOrder) {
+        if (buffers.length < rowOrder.length) {
+            buffers = new BlockBuffer[rowOrder.length];
+            byteIndexes = new int[rowOrder.length];
+            packedIndexes = new int[rowOrder.length];
+            plainLengths = new int[rowOrder.length];
+            dictionaries = new Bytes[rowOrder.length];
+        }
+        eventIndexes = rowOrder;
+        rowCount = input.getEventCount();
+        packedBytes = 0;
+        if (packedView.capacity() < input.getPackedBlockBytes()) {
+            packedValues.clear().ensureWritable(input.getPackedBlockBytes()).writerIndex(packedValues.capacity());
+            packedFlatView = FlatBuffer.borrowView(packedValues);
+            packedView = packedValues.nioBuffer().slice();
+        }
+    }
+
+    void setValue(int eventIndex, BlockBuffer buffer, EventRecord.Cursor record) {
+        int storedLength = record.getEndIndex() - record.getValueIndex();
+        buffers[eventIndex] = buffer;
+        byteIndexes[eventIndex] = record.getValueIndex();
+        if (record.isValuePacked()) {
+            packedView.put(packedBytes, buffer.getView(), record.getValueIndex(), storedLength);
+            packedIndexes[eventIndex] = packedBytes;
+            plainLengths[eventIndex] = PackedValue.getPlainLength(packedFlatView, packedBytes);
+            dictionaries[eventIndex] = buffer.getDictionary(PackedValue.getSlot(packedFlatView, packedBytes));
+            packedBytes += storedLength;
+        } else {
+            packedIndexes[eventIndex] = NOT_PACKED;
+            plainLengths[eventIndex] = record.isValueNull() ? NULL_LENGTH : storedLength;
+        }
+    }
+
+    int getRowCount() {
+        return rowCount;
+    }
+
+    boolean isNull(int rowIndex) {
+        return plainLengths[eventIndexes[rowIndex]] == NULL_LENGTH;
+    }
+
+    /** Returns the plain length, which is 0 for null. */
+    int getLength(int rowIndex) {
+        return Math.max(0, plainLengths[eventIndexes[rowIndex]]);
+    }
+
+    /** Returns the buffer of the row's record. */
+    ByteBuffer getView(int rowIndex) {
+        return buffers[eventIndexes[rowIndex]].getView();
+    }
+
+    /** Returns the index of the value in {@link #getView}, at which the record's headers end. */
+    int getByteIndex(int rowIndex) {
+        return byteIndexes[eventIndexes[rowIndex]];
+    }
+
+    /** Returns whether a writer has found any value compressible. */
+    boolean isAnyPacked() {
+        return packedBytes > 0;
+    }
+
+    /**
+     * Copies the plain value, and may overwrite {@link #PADDING_BYTES} after it. Rows are fastest in ascending order.
+     *
+     * @return its path through templates, valid until the next call, or null if it was not packed with any
+     */
+    @Nullable
+    Trace copyValue(int rowIndex, byte[] output, int outputIndex) {
+        int eventIndex = eventIndexes[rowIndex];
+        if (packedIndexes[eventIndex] == NOT_PACKED) {
+            prefetchRows(rowIndex);
+            buffers[eventIndex].getView().get(byteIndexes[eventIndex], output, outputIndex, getLength(rowIndex));
+            return null;
+        }
+        decompressor.decodeValue(dictionaries[eventIndex], packedFlatView, packedIndexes[eventIndex], output, outputIndex);
+        return decompressor.getTrace().getStepCount() == 0 ? null : decompressor.getTrace();
+    }
+
+    /** Copies {@code length} bytes of a value that is not packed, after skipping {@code skippedLength}. */
+    void copyPlainBytes(int rowIndex, int skippedLength, int length, ByteBuffer output, int outputIndex) {
+        prefetchRows(rowIndex);
+        int eventIndex = eventIndexes[rowIndex];
+        output.put(outputIndex, buffers[eventIndex].getView(), byteIndexes[eventIndex] + skippedLength, length);
+    }
+
+    @Override
+    public void close() {
+        decompressor.close();
+        packedValues.release();
+    }
+
+    /**
+     * At the first row of a group, loads the first and the last cache line of each plain value, in a loop so short that the misses overlap.
+     * The hardware loads the lines between them as a value is copied.
+     */
+    private void prefetchRows(int startIndex) {
+        if (startIndex % Prefetcher.GROUP_SIZE != 0) {
+            return;
+        }
+        int sum = 0;
+        for (int rowIndex = startIndex; rowIndex < Math.min(startIndex + Prefetcher.GROUP_SIZE, rowCount); rowIndex++) {
+            int eventIndex = eventIndexes[rowIndex];
+            int length = plainLengths[eventIndex];
+            if (length > 0 && packedIndexes[eventIndex] == NOT_PACKED) {
+                ByteBuffer view = buffers[eventIndex].getView();
+                int index = byteIndexes[eventIndex];
+                sum += view.get(index) + view.get(index + length - 1);
+            }
+        }
+        prefetchedSum += sum;
+    }
+}

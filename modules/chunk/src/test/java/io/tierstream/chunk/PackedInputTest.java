@@ -1,0 +1,109 @@
+package io.tierstream.chunk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.Zstd;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.tierstream.compression.Matches;
+import io.tierstream.compression.RowCompressor;
+import io.tierstream.protocol.codec.PackedValue;
+import io.tierstream.protocol.event.EventBlock;
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.template.TemplateTrainer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+/** Values that their writers have packed are stored plain. */
+class PackedInputTest {
+    private static final int PLAIN_SLOT = -1;
+
+    @Property(tries = 20, seed = "1")
+    void storesAnyMixOfPlainAndPackedValues(@ForAll long seed) {
+        var random = new Random(seed);
+        var generator = new JsonGenerator(random, random.nextBoolean() ? 0 : 0.02);
+        SliceFixture fixture = SliceFixture.create(1 + random.nextInt(4000), index -> TelemetryGenerator.createKey(random.nextInt(30)), index -> generator.generateValue());
+        Bytes[] dictionaries = {trainTemplates(generator), trainTemplates(generator), Bytes.ofUtf8("a dictionary of zstd")};
+        int firstSlot = random.nextBoolean() ? PLAIN_SLOT : 0;
+        int endSlot = random.nextInt(1, 4);
+
+        EncodedChunk chunk = SliceFixture.writeInputs(StreamConfig.DEFAULT, List.of(packValues(fixture, dictionaries, index -> random.nextInt(firstSlot, endSlot))));
+
+        assertThat(SliceFixture.decodeEvents(chunk, 0)).isEqualTo(fixture.events());
+        assertThat(chunk.slices().get(0).recordBytes()).isEqualTo(fixture.createInput().getRecordBytes());
+    }
+
+    @Property(tries = 20, seed = "2")
+    void makesValidFramesOfSeveralBlocksFromTraces(@ForAll long seed) {
+        var random = new Random(seed);
+        var generator = new JsonGenerator(random, 0);
+        Bytes[] dictionaries = {trainTemplates(generator), trainTemplates(generator)};
+        SliceFixture fixture = SliceFixture.create(1 + random.nextInt(1500), index -> null, index -> generator.generateValue());
+        ByteBuf expected = Unpooled.buffer();
+        fixture.events().forEach(event -> expected.writeBytes(event.value().getArray()));
+        int length = expected.writerIndex();
+        byte[] frame = new byte[(int) Zstd.compressBound(length)];
+
+        try (var values = new EventValues(UnpooledByteBufAllocator.DEFAULT);
+                var pageCompressor = new PageCompressor();
+                var compressor = new RowCompressor()) {
+            new SortedRows(values, pageCompressor).loadSlice(packValues(fixture, dictionaries, index -> index / 7 % 2));
+            ByteBuf page = Unpooled.buffer();
+            Matches matches = new PagePayload(values, 0, values.getRowCount(), length).unpackTo(page, new TraceMatcher());
+            assertThat(matches).isNotNull();
+            frame = Arrays.copyOf(frame, compressor.compressBytes(page.array(), length, matches, frame));
+        }
+
+        assertThat(Zstd.decompress(frame, length)).isEqualTo(ByteBufUtil.getBytes(expected));
+    }
+
+    @Example
+    void storesPackedTelemetryInNoMoreBytesThanPlainTelemetry() {
+        var generator = new TelemetryGenerator(100);
+        SliceFixture fixture = SliceFixture.create(5000, index -> TelemetryGenerator.createKey(index % 100), index -> generator.generateStatusReport(index % 100));
+        List<byte[]> samples = fixture.events().stream().limit(256).map(event -> event.value().getArray()).toList();
+        Bytes[] dictionaries = {TemplateTrainer.trainTemplates(samples, PackedValue.MAX_DICTIONARY_BYTES)};
+
+        EncodedChunk chunk = SliceFixture.writeInputs(StreamConfig.DEFAULT, List.of(packValues(fixture, dictionaries, index -> 0)));
+
+        assertThat(SliceFixture.decodeEvents(chunk, 0)).isEqualTo(fixture.events());
+        assertThat(chunk.content().readableBytes()).isLessThanOrEqualTo(SliceFixture.writeChunk(List.of(fixture)).content().readableBytes());
+    }
+
+    private static Bytes trainTemplates(JsonGenerator generator) {
+        return TemplateTrainer.trainTemplates(Stream.generate(generator::generateValue).limit(400).map(Bytes::getArray).toList(), PackedValue.MAX_DICTIONARY_BYTES);
+    }
+
+    /** Makes a block of each event, whose value is packed with the dictionary in the slot that {@code slots} gives for its index. */
+    private static SliceInput packValues(SliceFixture fixture, Bytes[] dictionaries, IntUnaryOperator slots) {
+        ByteBuf blocks = Unpooled.buffer();
+        for (int index = 0; index < fixture.events().size(); index++) {
+            StoredEvent event = fixture.events().get(index);
+            int slot = slots.applyAsInt(index);
+            byte[] record = event.encodeRecord();
+            if (slot != PLAIN_SLOT) {
+                byte[] packed = PackedValue.packValue(dictionaries[slot], event.value().getArray());
+                PackedValue.setSlot(Unpooled.wrappedBuffer(packed), 0, slot);
+                record = EventRecord.encode(event.key() == null ? null : event.key().getArray(), packed, event.eventTimeMicros(), List.of());
+                EventRecord.markValuePacked(record);
+            }
+            EventBlock.writeHeader(blocks, record.length, 1, fixture.segmentId(), event.offset(), event.appendTimeMicros(), 0, 0);
+            blocks.writeBytes(record);
+        }
+        var input = new SliceInput(fixture.streamName(), fixture.segmentId());
+        var scanner = new BlockScanner(segmentId -> input);
+        scanner.addBlocks(blocks, 0, blocks.writerIndex(), dictionaries);
+        scanner.flush();
+        return input;
+    }
+}
