@@ -1,5 +1,6 @@
 package io.tierstream.server;
 
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.codec.CompressedPayload;
@@ -56,6 +57,7 @@ record SampleMessages(Layout layout) {
         for (Object constant : List.of(
                 Bytes.EMPTY,
                 StreamConfig.DEFAULT,
+ DeclaredColumn.parseDeclaration("speed:double=/speed"),
                 new Address("localhost", 1),
                 layout.segments().getFirst().range(),
                 new GetLoad())) {
