@@ -84,7 +84,8 @@ final class BinaryColumn {
     void writeEntry(int entryIndex, ByteBuf output) {
         int length = getLength(entryIndex);
         if (length > 0) {
-            buffers[entryIndex].get(byteIndexes[entryIndex], output.ensureWritable(length).array(), output.writerIndex(), length);
+            buffers[entryIndex].get(
+                    byteIndexes[entryIndex], output.ensureWritable(length).array(), output.writerIndex(), length);
             output.writerIndex(output.writerIndex() + length);
         }
     }

@@ -1,10 +1,8 @@
 package io.tierstream.chunk;
 
-import io.tierstream.protocol.event.EventRecord;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tierstream.protocol.codec.FlatBuffer;
-import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.model.Bytes;
 import java.nio.ByteBuffer;

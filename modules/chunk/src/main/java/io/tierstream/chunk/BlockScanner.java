@@ -36,9 +36,10 @@ public final class BlockScanner {
      */
     public void addBlocks(ByteBuf buffer, int startIndex, int endIndex, Bytes[] dictionariesBySlot) {
         for (int slot = 0; slot < dictionariesBySlot.length; slot++) {
-if (dictionariesBySlot[slot] != null) {
- dictionariesBySlot[slot] = dictionaries.computeIfAbsent(dictionariesBySlot[slot], dictionary -> dictionary);
-}
+            if (dictionariesBySlot[slot] != null) {
+                dictionariesBySlot[slot] =
+                        dictionaries.computeIfAbsent(dictionariesBySlot[slot], dictionary -> dictionary);
+            }
         }
         var blocks = new BlockBuffer(buffer, dictionariesBySlot);
         pendingRanges.add(new Range(blocks, startIndex, endIndex));

@@ -35,7 +35,7 @@ public final class ChunkWriter {
         }
         try (var output = new ChunkOutput(allocator, estimatedBytes);
                 var compressor = new PageCompressor();
- var values = new EventValues(allocator)) {
+                var values = new EventValues(allocator)) {
             var writer = new SliceWriter(objectKey, config, output, compressor, values);
             output.reserveBytes(Integer.BYTES).writeInt(ChunkFormat.PARQUET_MAGIC);
             List<Slice> slices = inputs.stream().map(writer::writeSlice).toList();

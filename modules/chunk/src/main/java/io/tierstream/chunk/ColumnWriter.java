@@ -2,10 +2,10 @@ package io.tierstream.chunk;
 
 import static io.tierstream.chunk.ColumnStatistics.encodeLong;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.event.EventRecord;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -55,7 +55,8 @@ final class ColumnWriter {
     ColumnMetaData writeLongs(Column column, long[] values, int rowCount) {
         byte[] definitionLevels = reserveLevels(rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            definitionLevels[rowIndex] = values[rowIndex] == EventRecord.NO_EVENT_TIME ? 0 : column.maxDefinitionLevel();
+            definitionLevels[rowIndex] =
+                    values[rowIndex] == EventRecord.NO_EVENT_TIME ? 0 : column.maxDefinitionLevel();
         }
         return writeIntegers(column, values, definitionLevels, rowCount);
     }
@@ -203,7 +204,8 @@ final class ColumnWriter {
                 valueCount += present ? 1 : 0;
                 length += values.getLength(endIndex++);
             } while (endIndex < rowCount && !isPageFull(endIndex - startIndex, length + values.getLength(endIndex)));
-            DataPageHeaderV2 header = beginPage(BuiltInColumns.VALUE, definitionLevels, startIndex, endIndex, valueCount);
+            DataPageHeaderV2 header =
+                    beginPage(BuiltInColumns.VALUE, definitionLevels, startIndex, endIndex, valueCount);
             encodeIntegers(valueCount);
             pages.writeDataPage(header, levels, body, new PagePayload(values, startIndex, endIndex, length));
             boundaryListener.accept(endIndex);
@@ -218,7 +220,8 @@ final class ColumnWriter {
             do {
                 length += entries.getLength(endIndex++);
             } while (endIndex < entries.getEntryCount()
-                    && (entries.getRepetitionLevels()[endIndex] > 0 || !isPageFull(endIndex - startIndex, length + entries.getLength(endIndex))));
+                    && (entries.getRepetitionLevels()[endIndex] > 0
+                            || !isPageFull(endIndex - startIndex, length + entries.getLength(endIndex))));
             writeRepeatedPage(entries, startIndex, endIndex);
         }
         return pages.finishColumn(entries.getColumn());

@@ -1,14 +1,14 @@
 package io.tierstream.chunk;
 
-import io.tierstream.protocol.model.Bytes;
-import io.tierstream.protocol.codec.FlatBuffer;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.codec.FlatBuffer;
 import io.tierstream.protocol.codec.PackedValue;
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.template.Trace;
 import java.nio.ByteBuffer;
-import io.tierstream.protocol.event.EventRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,7 +126,8 @@ final class EventValues implements AutoCloseable {
             buffers[eventIndex].getView().get(byteIndexes[eventIndex], output, outputIndex, getLength(rowIndex));
             return null;
         }
-        decompressor.decodeValue(dictionaries[eventIndex], packedFlatView, packedIndexes[eventIndex], output, outputIndex);
+        decompressor.decodeValue(
+                dictionaries[eventIndex], packedFlatView, packedIndexes[eventIndex], output, outputIndex);
         return decompressor.getTrace().getStepCount() == 0 ? null : decompressor.getTrace();
     }
 

@@ -83,7 +83,8 @@ final class ExtractedColumn {
             return writer.writeInterned(
                     column,
                     dictionary,
-                    Arrays.stream(values).mapToInt(id -> (int) id).toArray(), rowCount);
+                    Arrays.stream(values).mapToInt(id -> (int) id).toArray(),
+                    rowCount);
         }
         byte[] definitionLevels = new byte[rowCount];
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {

@@ -1,13 +1,12 @@
 package io.tierstream.chunk;
 
-import java.util.EnumSet;
-import io.tierstream.compression.Matches;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tierstream.compression.Matches;
 import io.tierstream.compression.RowCompressor;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.EnumSet;
 import org.jspecify.annotations.Nullable;
 
 /** Compresses pages with zstd where that saves space. It owns native memory until it is closed. Not thread-safe. */
@@ -98,7 +97,8 @@ final class PageCompressor implements AutoCloseable {
         boolean large = payload.length() >= MIN_ROWS_PAGE_BYTES;
         boolean changed = ratioChanged || (!trialHadTraces && payload.values().isAnyPacked());
         boolean trial = large && ++pageCountSinceTrial >= (changed ? MIN_PAGES_PER_TRIAL : MAX_PAGES_PER_TRIAL);
-        Matches matches = payload.unpackTo(input, trial || (large && preferredParser == Parser.TRACES) ? matcher : null);
+        Matches matches =
+                payload.unpackTo(input, trial || (large && preferredParser == Parser.TRACES) ? matcher : null);
         if (!large) {
             return tryCompress(input);
         }
@@ -118,7 +118,8 @@ final class PageCompressor implements AutoCloseable {
                 fallbackParser = parser;
             }
         }
-        boolean tracesAreBest = matches != null && compressWithMatches(input, matches).writerIndex() <= bestLength * MAX_TRACES_FACTOR;
+        boolean tracesAreBest =
+                matches != null && compressWithMatches(input, matches).writerIndex() <= bestLength * MAX_TRACES_FACTOR;
         preferredParser = tracesAreBest ? Parser.TRACES : fallbackParser;
         trialHadTraces = matches != null;
         pageCountSinceTrial = 0;
@@ -127,7 +128,8 @@ final class PageCompressor implements AutoCloseable {
 
     private ByteBuf compressPage(ByteBuf input, Parser parser, @Nullable Matches matches) {
         return switch (parser) {
-            case TRACES -> matches == null ? compressPage(input, fallbackParser, null) : compressWithMatches(input, matches);
+            case TRACES ->
+                matches == null ? compressPage(input, fallbackParser, null) : compressWithMatches(input, matches);
             case ROW_SEARCH -> compressWithMatches(input, null);
             default -> compressWithZstd(input, parser);
         };
@@ -168,6 +170,7 @@ final class PageCompressor implements AutoCloseable {
             rowCompressor = new RowCompressor();
         }
         compressed.clear().ensureWritable((int) Zstd.compressBound(input.writerIndex()));
-        return compressed.writerIndex(rowCompressor.compressBytes(input.array(), input.writerIndex(), matches, compressed.array()));
+        return compressed.writerIndex(
+                rowCompressor.compressBytes(input.array(), input.writerIndex(), matches, compressed.array()));
     }
 }

@@ -1,10 +1,10 @@
 package io.tierstream.chunk;
 
-import org.jspecify.annotations.Nullable;
-import io.tierstream.compression.Matches;
 import io.netty.buffer.ByteBuf;
+import io.tierstream.compression.Matches;
 import io.tierstream.protocol.template.Trace;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The concatenated values of a page's rows, which are still in the input buffers.

@@ -1,7 +1,6 @@
 package io.tierstream.chunk;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;

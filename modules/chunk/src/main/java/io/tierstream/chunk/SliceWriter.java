@@ -1,10 +1,10 @@
 package io.tierstream.chunk;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamConfig;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -21,7 +21,8 @@ final class SliceWriter {
     private final ParquetSchema schema;
     private final ChunkFooter footer;
 
-    SliceWriter(String objectKey, StreamConfig config, ChunkOutput output, PageCompressor compressor, EventValues values) {
+    SliceWriter(
+            String objectKey, StreamConfig config, ChunkOutput output, PageCompressor compressor, EventValues values) {
         this.objectKey = objectKey;
         this.config = config;
         this.output = output;
@@ -86,8 +87,12 @@ final class SliceWriter {
                         : writer.writeInterned(BuiltInColumns.KEY, rows.getKeys(), rows.collectKeyIds(), rowCount),
                 writer.writeLongs(BuiltInColumns.APPEND_TIME, rows.collectAppendTimes(), rowCount),
                 writer.writeLongs(BuiltInColumns.EVENT_TIME, rows.collectEventTimes(), rowCount),
-                headers == null ? writer.writeNulls(BuiltInColumns.HEADER_NAME, rowCount) : writer.writeRepeated(headers.names()),
-                headers == null ? writer.writeNulls(BuiltInColumns.HEADER_VALUE, rowCount) : writer.writeRepeated(headers.values()));
+                headers == null
+                        ? writer.writeNulls(BuiltInColumns.HEADER_NAME, rowCount)
+                        : writer.writeRepeated(headers.names()),
+                headers == null
+                        ? writer.writeNulls(BuiltInColumns.HEADER_VALUE, rowCount)
+                        : writer.writeRepeated(headers.values()));
     }
 
     private void writeDeclaredColumns(List<ColumnMetaData> columns) {

@@ -1,11 +1,10 @@
 package io.tierstream.chunk;
 
-import org.jspecify.annotations.Nullable;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.EventTimeRanges;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The events of a {@link SliceInput} in (key, offset) order, as columns. One pass in append order reads every record
@@ -74,8 +73,8 @@ final class SortedRows {
         keyOrder = !isAppendOrderSmaller();
         if (!keyOrder) {
             for (int rowIndex = 0; rowIndex < eventCount; rowIndex++) {
- eventIndexes[rowIndex] = rowIndex;
-}
+                eventIndexes[rowIndex] = rowIndex;
+            }
         }
     }
 
@@ -116,7 +115,8 @@ final class SortedRows {
     }
 
     EventTimeRanges coverEventTimes() {
-        return EventTimeRanges.coverTimes(Arrays.copyOf(eventTimes, anyEventTime ? eventCount : 0), EventRecord.NO_EVENT_TIME);
+        return EventTimeRanges.coverTimes(
+                Arrays.copyOf(eventTimes, anyEventTime ? eventCount : 0), EventRecord.NO_EVENT_TIME);
     }
 
     /** Returns null if no event has a header. */
@@ -143,7 +143,9 @@ final class SortedRows {
     private void scanBlocks(SliceInput input) {
         int eventIndex = 0;
         int prefetchedCount = 0;
-        var prefetcher = new Prefetcher(EventRecord.Cursor::getLength, input.getPackedBlockBytes() > 0 ? PREFETCHED_PACKED_RECORD_BYTES : PREFETCHED_RECORD_BYTES);
+        var prefetcher = new Prefetcher(
+                EventRecord.Cursor::getLength,
+                input.getPackedBlockBytes() > 0 ? PREFETCHED_PACKED_RECORD_BYTES : PREFETCHED_RECORD_BYTES);
         for (int blockNumber = 0; blockNumber < input.getBlockCount(); blockNumber++) {
             if (blockNumber == prefetchedCount) {
                 prefetchedCount = prefetchBlocks(prefetcher, input, blockNumber);

@@ -6,7 +6,6 @@ import io.tierstream.protocol.template.Trace;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +52,8 @@ final class TraceMatcher {
     /** Whether a field has changed is unpredictable, so arithmetic decides whether a match extends the previous one. */
     private void addSteps(Trace trace, byte[] page, int rowIndex) {
         int[] edges = this.edges;
-        long[] output = matches.reserveMatches(trace.getStepCount() + trace.getEndOffset(trace.getStepCount() - 1) / Integer.BYTES);
+        long[] output = matches.reserveMatches(
+                trace.getStepCount() + trace.getEndOffset(trace.getStepCount() - 1) / Integer.BYTES);
         int count = matches.getCount();
         int matchIndex = Matches.getStartIndex(output[count]);
         int matchEndIndex = Matches.getEndIndex(output[count]);
@@ -86,7 +86,8 @@ final class TraceMatcher {
     }
 
     /** Adds the runs of equal bytes between a field's first difference and its end. It may miss those of fewer than 7 bytes. */
-    private static int addInnerMatches(byte[] page, int mismatchIndex, int endIndex, int offset, long[] output, int count) {
+    private static int addInnerMatches(
+            byte[] page, int mismatchIndex, int endIndex, int offset, long[] output, int count) {
         int newCount = count;
         for (int index = mismatchIndex + 1; index + Integer.BYTES <= endIndex; index += Integer.BYTES) {
             if (countEqualBytes(page, index, index - offset) >= Integer.BYTES) {

@@ -31,7 +31,8 @@ class BlockScannerTest {
         assertThat(entries).hasSizeGreaterThan(2 * Prefetcher.GROUP_SIZE);
 
         var scanner = new BlockScanner(segmentId -> inputs.get((int) segmentId));
-        entries.forEach(entry -> scanner.addBlocks(entry, MARGIN_BYTES, entry.writerIndex() - MARGIN_BYTES, BlockBuffer.NO_DICTIONARIES));
+        entries.forEach(entry -> scanner.addBlocks(
+                entry, MARGIN_BYTES, entry.writerIndex() - MARGIN_BYTES, BlockBuffer.NO_DICTIONARIES));
         scanner.flush();
         EncodedChunk chunk = ChunkWriter.writeChunk(UnpooledByteBufAllocator.DEFAULT, SliceFixture.OBJECT_KEY, inputs);
 

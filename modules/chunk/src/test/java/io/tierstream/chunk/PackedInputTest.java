@@ -32,15 +32,23 @@ class PackedInputTest {
     void storesAnyMixOfPlainAndPackedValues(@ForAll long seed) {
         var random = new Random(seed);
         var generator = new JsonGenerator(random, random.nextBoolean() ? 0 : 0.02);
-        SliceFixture fixture = SliceFixture.create(1 + random.nextInt(4000), index -> TelemetryGenerator.createKey(random.nextInt(30)), index -> generator.generateValue());
-        Bytes[] dictionaries = {trainTemplates(generator), trainTemplates(generator), Bytes.ofUtf8("a dictionary of zstd")};
+        SliceFixture fixture = SliceFixture.create(
+                1 + random.nextInt(4000),
+                index -> TelemetryGenerator.createKey(random.nextInt(30)),
+                index -> generator.generateValue());
+        Bytes[] dictionaries = {
+            trainTemplates(generator), trainTemplates(generator), Bytes.ofUtf8("a dictionary of zstd")
+        };
         int firstSlot = random.nextBoolean() ? PLAIN_SLOT : 0;
         int endSlot = random.nextInt(1, 4);
 
-        EncodedChunk chunk = SliceFixture.writeInputs(StreamConfig.DEFAULT, List.of(packValues(fixture, dictionaries, index -> random.nextInt(firstSlot, endSlot))));
+        EncodedChunk chunk = SliceFixture.writeInputs(
+                StreamConfig.DEFAULT,
+                List.of(packValues(fixture, dictionaries, index -> random.nextInt(firstSlot, endSlot))));
 
         assertThat(SliceFixture.decodeEvents(chunk, 0)).isEqualTo(fixture.events());
-        assertThat(chunk.slices().get(0).recordBytes()).isEqualTo(fixture.createInput().getRecordBytes());
+        assertThat(chunk.slices().get(0).recordBytes())
+                .isEqualTo(fixture.createInput().getRecordBytes());
     }
 
     @Property(tries = 20, seed = "2")
@@ -48,7 +56,8 @@ class PackedInputTest {
         var random = new Random(seed);
         var generator = new JsonGenerator(random, 0);
         Bytes[] dictionaries = {trainTemplates(generator), trainTemplates(generator)};
-        SliceFixture fixture = SliceFixture.create(1 + random.nextInt(1500), index -> null, index -> generator.generateValue());
+        SliceFixture fixture =
+                SliceFixture.create(1 + random.nextInt(1500), index -> null, index -> generator.generateValue());
         ByteBuf expected = Unpooled.buffer();
         fixture.events().forEach(event -> expected.writeBytes(event.value().getArray()));
         int length = expected.writerIndex();
@@ -59,7 +68,8 @@ class PackedInputTest {
                 var compressor = new RowCompressor()) {
             new SortedRows(values, pageCompressor).loadSlice(packValues(fixture, dictionaries, index -> index / 7 % 2));
             ByteBuf page = Unpooled.buffer();
-            Matches matches = new PagePayload(values, 0, values.getRowCount(), length).unpackTo(page, new TraceMatcher());
+            Matches matches =
+                    new PagePayload(values, 0, values.getRowCount(), length).unpackTo(page, new TraceMatcher());
             assertThat(matches).isNotNull();
             frame = Arrays.copyOf(frame, compressor.compressBytes(page.array(), length, matches, frame));
         }
@@ -70,18 +80,32 @@ class PackedInputTest {
     @Example
     void storesPackedTelemetryInNoMoreBytesThanPlainTelemetry() {
         var generator = new TelemetryGenerator(100);
-        SliceFixture fixture = SliceFixture.create(5000, index -> TelemetryGenerator.createKey(index % 100), index -> generator.generateStatusReport(index % 100));
-        List<byte[]> samples = fixture.events().stream().limit(256).map(event -> event.value().getArray()).toList();
+        SliceFixture fixture = SliceFixture.create(
+                5000,
+                index -> TelemetryGenerator.createKey(index % 100),
+                index -> generator.generateStatusReport(index % 100));
+        List<byte[]> samples = fixture.events().stream()
+                .limit(256)
+                .map(event -> event.value().getArray())
+                .toList();
         Bytes[] dictionaries = {TemplateTrainer.trainTemplates(samples, PackedValue.MAX_DICTIONARY_BYTES)};
 
-        EncodedChunk chunk = SliceFixture.writeInputs(StreamConfig.DEFAULT, List.of(packValues(fixture, dictionaries, index -> 0)));
+        EncodedChunk chunk =
+                SliceFixture.writeInputs(StreamConfig.DEFAULT, List.of(packValues(fixture, dictionaries, index -> 0)));
 
         assertThat(SliceFixture.decodeEvents(chunk, 0)).isEqualTo(fixture.events());
-        assertThat(chunk.content().readableBytes()).isLessThanOrEqualTo(SliceFixture.writeChunk(List.of(fixture)).content().readableBytes());
+        assertThat(chunk.content().readableBytes())
+                .isLessThanOrEqualTo(
+                        SliceFixture.writeChunk(List.of(fixture)).content().readableBytes());
     }
 
     private static Bytes trainTemplates(JsonGenerator generator) {
-        return TemplateTrainer.trainTemplates(Stream.generate(generator::generateValue).limit(400).map(Bytes::getArray).toList(), PackedValue.MAX_DICTIONARY_BYTES);
+        return TemplateTrainer.trainTemplates(
+                Stream.generate(generator::generateValue)
+                        .limit(400)
+                        .map(Bytes::getArray)
+                        .toList(),
+                PackedValue.MAX_DICTIONARY_BYTES);
     }
 
     /** Makes a block of each event, whose value is packed with the dictionary in the slot that {@code slots} gives for its index. */
@@ -92,12 +116,18 @@ class PackedInputTest {
             int slot = slots.applyAsInt(index);
             byte[] record = event.encodeRecord();
             if (slot != PLAIN_SLOT) {
-                byte[] packed = PackedValue.packValue(dictionaries[slot], event.value().getArray());
+                byte[] packed =
+                        PackedValue.packValue(dictionaries[slot], event.value().getArray());
                 PackedValue.setSlot(Unpooled.wrappedBuffer(packed), 0, slot);
-                record = EventRecord.encode(event.key() == null ? null : event.key().getArray(), packed, event.eventTimeMicros(), List.of());
+                record = EventRecord.encode(
+                        event.key() == null ? null : event.key().getArray(),
+                        packed,
+                        event.eventTimeMicros(),
+                        List.of());
                 EventRecord.markValuePacked(record);
             }
-            EventBlock.writeHeader(blocks, record.length, 1, fixture.segmentId(), event.offset(), event.appendTimeMicros(), 0, 0);
+            EventBlock.writeHeader(
+                    blocks, record.length, 1, fixture.segmentId(), event.offset(), event.appendTimeMicros(), 0, 0);
             blocks.writeBytes(record);
         }
         var input = new SliceInput(fixture.streamName(), fixture.segmentId());

@@ -3,10 +3,10 @@ package io.tierstream.chunk;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierstream.protocol.model.Bytes;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.tierstream.protocol.model.Bytes;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -41,8 +41,11 @@ class PageCompressorTest {
     private static ByteBuf compressPage(PageCompressor compressor, SliceFixture page) {
         try (var values = new EventValues(UnpooledByteBufAllocator.DEFAULT)) {
             new SortedRows(values, compressor).loadSlice(page.createInput());
-            int length = page.events().stream().mapToInt(event -> event.value().getLength()).sum();
-            return compressor.tryCompressRows(Unpooled.buffer(), new PagePayload(values, 0, values.getRowCount(), length));
+            int length = page.events().stream()
+                    .mapToInt(event -> event.value().getLength())
+                    .sum();
+            return compressor.tryCompressRows(
+                    Unpooled.buffer(), new PagePayload(values, 0, values.getRowCount(), length));
         }
     }
 }

@@ -86,7 +86,8 @@ record SliceFixture(String streamName, long segmentId, List<StoredEvent> events)
     }
 
     static EncodedChunk writeChunk(StreamConfig config, List<SliceFixture> fixtures) {
-        return writeInputs(config, fixtures.stream().map(SliceFixture::createInput).toList());
+        return writeInputs(
+                config, fixtures.stream().map(SliceFixture::createInput).toList());
     }
 
     static EncodedChunk writeInputs(StreamConfig config, List<SliceInput> inputs) {

@@ -5,8 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import com.github.luben.zstd.SequenceProducer;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -16,6 +14,8 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes standard zstd frames, with given {@link Matches} or those of a {@link RowMatchFinder}, and the entropy coding of the zstd library.
@@ -115,7 +115,8 @@ public final class RowCompressor implements AutoCloseable {
                 MemorySegment.copy(block, JAVA_BYTE, 0, finder.getBlock(), 0, length);
                 finder.findSequences(length);
             } else {
-                int blockIndex = Objects.checkFromIndexSize(Math.toIntExact(block.address() - inputAddress), length, inputLength);
+                int blockIndex = Objects.checkFromIndexSize(
+                        Math.toIntExact(block.address() - inputAddress), length, inputLength);
                 matchNumber = matches.convertBlock(matchNumber, blockIndex, blockIndex + length, finder.getSequences());
             }
             return finder.getSequences();

@@ -1,6 +1,5 @@
 package io.tierstream.server;
 
-import io.tierstream.protocol.model.DeclaredColumn;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.codec.CompressedPayload;
@@ -10,6 +9,7 @@ import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.SegmentMessage.GetLoad;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.StreamConfig;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -57,7 +57,7 @@ record SampleMessages(Layout layout) {
         for (Object constant : List.of(
                 Bytes.EMPTY,
                 StreamConfig.DEFAULT,
- DeclaredColumn.parseDeclaration("speed:double=/speed"),
+                DeclaredColumn.parseDeclaration("speed:double=/speed"),
                 new Address("localhost", 1),
                 layout.segments().getFirst().range(),
                 new GetLoad())) {

@@ -68,15 +68,24 @@ final class ChunkEncoder {
             String objectKey = shared && bytesByStream.getOrDefault(stream.streamId(), 0L) < smallBytes
                     ? keys.getSharedChunkKey(window.getFirstIndex())
                     : keys.getWindowChunkKey(stream.streamId(), window.getFirstIndex());
-            segments.put(run.getSegment().getId(), new SegmentSlices(objectKey, stream, Math.toIntExact(run.getEndOffset() - run.getFirstOffset()), new ArrayList<>()));
+            segments.put(
+                    run.getSegment().getId(),
+                    new SegmentSlices(
+                            objectKey,
+                            stream,
+                            Math.toIntExact(run.getEndOffset() - run.getFirstOffset()),
+                            new ArrayList<>()));
         }
     }
 
     /** Encodes the window, given all its entries in order. It borrows them. */
     List<Chunk> encodeChunks(ByteBufAllocator allocator, List<ByteBuf> entries) {
         var scanner = new BlockScanner(this::selectInput);
-        entries.forEach(
-                entry -> scanner.addBlocks(entry, LogEntry.getBlocksIndex(entry), LogEntry.getBlocksEndIndex(entry), LogEntry.readDictionaries(entry)));
+        entries.forEach(entry -> scanner.addBlocks(
+                entry,
+                LogEntry.getBlocksIndex(entry),
+                LogEntry.getBlocksEndIndex(entry),
+                LogEntry.readDictionaries(entry)));
         scanner.flush();
         Map<String, LongArrayList> segmentIdsByObject = new LinkedHashMap<>();
         segments.forEach((segmentId, slices) -> segmentIdsByObject
@@ -92,7 +101,10 @@ final class ChunkEncoder {
     private SliceInput selectInput(long segmentId) {
         SegmentSlices slices = segments.get(segmentId);
         if (slices.inputs.isEmpty() || slices.inputs.getLast().isFull(sliceBytes)) {
-            slices.inputs.add(new SliceInput(slices.stream.name(), segmentId, slices.inputs.isEmpty() ? Math.clamp(slices.eventCount, 1, MAX_EXPECTED_BLOCKS) : 1));
+            slices.inputs.add(new SliceInput(
+                    slices.stream.name(),
+                    segmentId,
+                    slices.inputs.isEmpty() ? Math.clamp(slices.eventCount, 1, MAX_EXPECTED_BLOCKS) : 1));
         }
         return slices.inputs.getLast();
     }
