@@ -1,7 +1,5 @@
 package io.tierstream.client.reader;
 
-import io.netty.util.collection.LongObjectHashMap;
-import io.netty.util.collection.LongObjectMap;
 import io.tierstream.client.Event;
 import io.tierstream.client.GroupStart;
 import io.tierstream.protocol.model.KeyRange;
@@ -9,13 +7,14 @@ import io.tierstream.protocol.model.SegmentFrontier;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.StreamInfo;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,7 @@ final class CutTracker {
     private final long fromMicros;
     private final KeyRange range;
     private final SegmentFrontier frontier;
-    private final Map<Long, Long> offsets;
+    private final Long2LongOpenHashMap offsets;
 
     /** In delivery order. A step is applied when it and all earlier ones are complete. */
     private final Deque<Step> steps = new ArrayDeque<>();
@@ -43,7 +42,7 @@ final class CutTracker {
 
     private static final class Step {
         final Runnable update;
-        /** Applied after {@code update}. */
+        /** The positions that {@link #skipEvents} has added. Applied after {@code update}. */
         final Map<Long, Long> endOffsets = new HashMap<>();
 
         boolean complete;
@@ -58,18 +57,20 @@ final class CutTracker {
         this.range = range;
         this.fromMicros = start.fromMicros();
         this.frontier = new SegmentFrontier(range, start.getSegments());
-        this.offsets = start.getOffsets();
+        this.offsets = new Long2LongOpenHashMap(start.getOffsets());
     }
 
     /** Returns {@code batch} with a release action that also advances the cut. */
     EventBatch trackBatch(EventBatch batch) {
         List<Event> events = batch.events();
-        LongObjectMap<Event> lastEvents = new LongObjectHashMap<>();
-        events.forEach(event -> lastEvents.put(event.segmentId(), event));
-        var step = new Step(() -> {});
-        lastEvents.values().forEach(event -> step.endOffsets.put(event.segmentId(), event.offset() + 1));
-        if (!trailingSkipSteps.isEmpty()) {
-            step.endOffsets.keySet().forEach(trailingSkipSteps::remove);
+        long[] runEnds = findRunEnds(events);
+        var step = new Step(() -> {
+            for (int index = 0; index < runEnds.length; index += 2) {
+                raiseOffset(runEnds[index], runEnds[index + 1]);
+            }
+        });
+        for (int index = 0; index < runEnds.length && !trailingSkipSteps.isEmpty(); index += 2) {
+            trailingSkipSteps.remove(runEnds[index]);
         }
         steps.add(step);
         return new EventBatch(events, batch.byteCount(), () -> {
@@ -81,10 +82,12 @@ final class CutTracker {
     /** Advances the cut past the events outside the filter before {@code position}, after the segment's batches so far. */
     void skipEvents(SegmentPosition position) {
         long segmentId = position.getSegmentId();
-        Map<Long, Long> targetOffsets = steps.isEmpty()
-                ? offsets
-                : trailingSkipSteps.computeIfAbsent(segmentId, id -> steps.getLast()).endOffsets;
-        targetOffsets.merge(segmentId, position.offset(), Math::max);
+        if (steps.isEmpty()) {
+            raiseOffset(segmentId, position.offset());
+        } else {
+            Step step = trailingSkipSteps.computeIfAbsent(segmentId, id -> steps.getLast());
+            step.endOffsets.merge(segmentId, position.offset(), Math::max);
+        }
     }
 
     /** Advances the cut in the segments of {@code tail} that have only events before the start time. */
@@ -103,7 +106,7 @@ final class CutTracker {
         var step = new Step(() -> {
             frontier.finishSegment(segment, successors);
             startOffsets.remove(segment.segmentId());
-            long endOffset = Objects.requireNonNullElse(offsets.remove(segment.segmentId()), 0L);
+            long endOffset = offsets.remove(segment.segmentId());
             if (endedPositions != null) {
                 endedPositions.add(new SegmentPosition(segment, endOffset));
             }
@@ -147,9 +150,27 @@ final class CutTracker {
 
     /** A segment that waits for a predecessor has no position yet. */
     private long getOffset(SegmentInfo segment) {
-        long offset = offsets.getOrDefault(segment.segmentId(), 0L);
+        long offset = offsets.get(segment.segmentId());
         long startOffset = startOffsets.getOrDefault(segment.segmentId(), 0L);
         return startOffset > offset && frontier.isReadable(segment) ? startOffset : offset;
+    }
+
+    /** Returns pairs of a segment id and the offset after a run of its events. The consumer may change the list later. */
+    private static long[] findRunEnds(List<Event> events) {
+        var runEnds = new long[2 * events.size()];
+        int length = 0;
+        for (Event event : events) {
+            if (length == 0 || runEnds[length - 2] != event.segmentId()) {
+                runEnds[length] = event.segmentId();
+                length += 2;
+            }
+            runEnds[length - 1] = event.offset() + 1;
+        }
+        return length == runEnds.length ? runEnds : Arrays.copyOf(runEnds, length);
+    }
+
+    private void raiseOffset(long segmentId, long offset) {
+        offsets.put(segmentId, Math.max(offsets.get(segmentId), offset));
     }
 
     private void completeStep(Step step) {
@@ -158,7 +179,7 @@ final class CutTracker {
             Step first = steps.remove();
             first.update.run();
             first.endOffsets.forEach((segmentId, offset) -> {
-                offsets.merge(segmentId, offset, Math::max);
+                raiseOffset(segmentId, offset);
                 trailingSkipSteps.remove(segmentId, first);
             });
         }

@@ -14,16 +14,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes one connection's large pushes on worker threads, since one loop can copy only about a gigabyte of events a second.
+ * Decodes one connection's pushes on its loop, and on worker threads once the loop falls behind, at about a gigabyte a second.
  * The connection's input is still handled in order, as if the network had delayed it. Confined to its event loop.
  */
 final class DecodeQueue {
     /** Below this, waking a worker costs more than decoding. */
     private static final int MIN_OFFLOADED_BYTES = 64 << 10;
 
-    /** Plain blocks only need copying, which a loop below this use of its core does itself, up to a limit on one step. */
-    private static final int MIN_OFFLOADING_CPU_PERCENT = 50;
-
+    /** Limits one step of the loop to about a millisecond. */
     static final int MAX_INLINE_BYTES = 1 << 20;
 
     private final EventLoop loop;
@@ -86,10 +84,8 @@ final class DecodeQueue {
     }
 
     private boolean isDecodedInline(int byteCount, boolean compressed) {
-        if (compressed) {
-            return byteCount < MIN_OFFLOADED_BYTES / CompressedPayload.MAX_RATIO;
-        }
-        return byteCount < (loop.getCpuPercent() < MIN_OFFLOADING_CPU_PERCENT ? MAX_INLINE_BYTES : MIN_OFFLOADED_BYTES);
+        long plainBytes = compressed ? (long) byteCount * CompressedPayload.MAX_RATIO : byteCount;
+        return plainBytes < (loop.getInputDelayNanos() == 0 ? MAX_INLINE_BYTES : MIN_OFFLOADED_BYTES);
     }
 
     private void runReadyHandlers() {

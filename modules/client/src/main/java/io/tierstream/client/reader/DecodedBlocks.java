@@ -122,15 +122,13 @@ final class DecodedBlocks {
         long endOffset = firstOffset + EventBlock.getEventCount(buffer, blockIndex);
         long appendTimeMicros = EventBlock.getAppendTimeMicros(buffer, blockIndex);
         int firstEventIndex = events.size();
-        if (!dictionariesBySlot.isEmpty()) {
-            payloadBytes +=
-                    PackedRecords.computeGrowth(buffer, EventBlock.getRecordsIndex(blockIndex), blockIndex + length);
-        }
+        int index = EventBlock.getRecordsIndex(blockIndex);
         if (filter.getTimes().contains(appendTimeMicros)) {
-            int index = EventBlock.getRecordsIndex(blockIndex);
             for (long offset = firstOffset; offset < endOffset; offset++) {
                 index += decodeRecord(buffer, index, filter, decompressor, appendTimeMicros, segmentId, offset);
             }
+        } else {
+            payloadBytes += PackedRecords.computeGrowth(buffer, index, blockIndex + length);
         }
         blocks.add(new Block(segmentId, firstOffset, endOffset, appendTimeMicros, firstEventIndex, events.size()));
         return length;
@@ -154,27 +152,28 @@ final class DecodedBlocks {
             long segmentId,
             long offset) {
         int recordLength = EventRecord.getLength(buffer, index);
+        int valueIndex = EventRecord.getValueIndex(buffer, index);
+        int valueLength = index + recordLength - valueIndex;
+        boolean packed = EventRecord.isValuePacked(buffer, index);
+        int growth = packed ? PackedValue.getPlainLength(buffer, valueIndex) - valueLength : 0;
+        payloadBytes += growth;
         byte[] key = EventRecord.isKeyNull(buffer, index)
                 ? null
                 : ByteBufUtil.getBytes(buffer, EventRecord.getKeyIndex(index), EventRecord.getKeyLength(buffer, index));
         long eventTimeMicros = EventRecord.getEventTimeMicros(buffer, index);
         if (filter.matchesKey(key) && filter.matchesEventTime(eventTimeMicros)) {
-            int headersIndex = EventRecord.getHeadersIndex(buffer, index);
             int headersLength = EventRecord.getHeadersLength(buffer, index);
-            int valueIndex = headersIndex + headersLength;
-            int valueLength = index + recordLength - valueIndex;
             byte[] value = null;
-            if (EventRecord.isValuePacked(buffer, index)) {
+            if (packed) {
                 value = decompressor.copyValue(
                         getDictionary(PackedValue.getSlot(buffer, valueIndex)), buffer, valueIndex);
-                byteCount += value.length - valueLength;
             } else if (!EventRecord.isValueNull(buffer, index)) {
                 value = ByteBufUtil.getBytes(buffer, valueIndex, valueLength);
             }
-            List<Header> headers = HeaderLists.decodeHeaders(buffer, headersIndex, headersLength);
+            List<Header> headers = HeaderLists.decodeHeaders(buffer, valueIndex - headersLength, headersLength);
             events.add(new Event(key, value, headers, eventTimeMicros, appendTimeMicros, segmentId, offset));
             byteCount +=
-                    recordLength - headersLength + HeaderLists.estimateBytes(headers) + EventBatch.EVENT_OVERHEAD_BYTES;
+                    recordLength + growth - headersLength + HeaderLists.estimateBytes(headers) + EventBatch.EVENT_OVERHEAD_BYTES;
         }
         return recordLength;
     }

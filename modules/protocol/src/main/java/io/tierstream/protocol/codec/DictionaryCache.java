@@ -1,25 +1,24 @@
 package io.tierstream.protocol.codec;
 
 import io.tierstream.protocol.model.Bytes;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** A zstd context, or parsed templates, for each recent dictionary. Not thread-safe. */
 final class DictionaryCache<T> {
     private static final int CAPACITY = 16;
 
-    private final Map<Bytes, T> contexts = new LinkedHashMap<>(2 * CAPACITY, 0.75f, true);
+    /** The most recently used first. Different dictionaries differ early, so a search is faster than hashing one. */
+    private final List<Entry<T>> entries = new ArrayList<>();
+
     private final Function<Bytes, T> factory;
     private final Consumer<T> closer;
-    private @Nullable Bytes lastDictionary;
-    private @Nullable T lastContext;
+
+    private record Entry<T>(Bytes dictionary, T context) {}
 
     DictionaryCache(Supplier<T> factory, BiConsumer<T, byte[]> loader, Consumer<T> closer) {
         this(dictionary -> loadDictionary(factory.get(), dictionary, loader, closer), closer);
@@ -31,21 +30,20 @@ final class DictionaryCache<T> {
     }
 
     /** Returns a context that is valid until the next call, or throws what the loader throws. */
-    @SuppressWarnings("ReferenceEquality") // The usual case needs no comparison of content.
     T getContext(Bytes dictionary) {
-        if (lastContext != null && dictionary == lastDictionary) {
-            return lastContext;
+        int index = 0;
+        while (index < entries.size() && !entries.get(index).dictionary.equals(dictionary)) {
+            index++;
         }
-        if (lastContext == null || !Objects.equals(dictionary, lastDictionary)) {
-            lastContext = contexts.computeIfAbsent(dictionary, factory);
-            if (contexts.size() > CAPACITY) {
-                Iterator<T> eldest = contexts.values().iterator();
-                closer.accept(eldest.next());
-                eldest.remove();
+        if (index == entries.size()) {
+            entries.add(0, new Entry<>(dictionary, factory.apply(dictionary)));
+            if (entries.size() > CAPACITY) {
+                closer.accept(entries.remove(CAPACITY).context);
             }
+        } else if (index > 0) {
+            entries.add(0, entries.remove(index));
         }
-        lastDictionary = dictionary;
-        return lastContext;
+        return entries.get(0).context;
     }
 
     private static <T> T loadDictionary(T context, Bytes dictionary, BiConsumer<T, byte[]> loader, Consumer<T> closer) {
