@@ -172,8 +172,11 @@ final class DecodedBlocks {
             }
             List<Header> headers = HeaderLists.decodeHeaders(buffer, valueIndex - headersLength, headersLength);
             events.add(new Event(key, value, headers, eventTimeMicros, appendTimeMicros, segmentId, offset));
-            byteCount +=
-                    recordLength + growth - headersLength + HeaderLists.estimateBytes(headers) + EventBatch.EVENT_OVERHEAD_BYTES;
+            byteCount += recordLength
+                    + growth
+                    - headersLength
+                    + HeaderLists.estimateBytes(headers)
+                    + EventBatch.EVENT_OVERHEAD_BYTES;
         }
         return recordLength;
     }
