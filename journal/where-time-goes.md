@@ -25,7 +25,7 @@ is an append's time spent computing, sending, on disk or waiting, and are the sl
 | Computing | 25.3 cores in user code | Median server: 1.4 of 8 cores in the node. The busiest: 2.3 |
 | Sending | 2.8 cores in the kernel, disk calls included; 1,500 MB/s | 1.5 cores in the network's tunnel; 116 MB/s out in 18,700 packets/s, and 82 MB/s in |
 | On disk | Busy 57% of the time: 1,010 MB/s, 0.22 ms a write | Busy 56% of the time: 81 MB/s, 0.24 ms a write |
-| Waiting | 3.7 cores idle; 33 threads ready to run and without a core | 4.3 cores idle, and 0.4 stolen by the host. Appends wait for our timers and for the network |
+| Waiting | 3.7 cores idle; 34 threads ready to run and without a core | 4.3 cores idle, and 0.4 stolen by the host. Appends wait for our timers and for the network |
 | Why the last were last | All were late: more work than cores | Slower machines. The three last generators lost 4.2, 1.5 and 1.4 cores to steal, and their own lag had a p99 of 1,352, 198 and 60 ms |
 
 The one-machine rows below the limit are of the first run, which had no steal. `a72a80b2`, alternating with these runs, passed 1,104,000, 1,219,000 and 1,301,000 events/s.
