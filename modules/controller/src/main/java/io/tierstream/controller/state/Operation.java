@@ -1,5 +1,6 @@
 package io.tierstream.controller.state;
 
+import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import java.util.List;
@@ -21,21 +22,27 @@ public record Operation(
         List<SegmentInfo> parents,
         List<SegmentInfo> successors,
         @Nullable LineageMark start) {
-    /** Encoded by ordinal: add constants only at the end. */
     public enum Phase {
         /** Create the successors, seal the parents, activate the successors. Followed by {@link #RELEASE}. */
+        @TypeId(0)
         ACTIVATE,
         /** Let the parents drop their writer entries. */
+        @TypeId(1)
         RELEASE,
         /** Deliver the current settings to the stream's containers. */
+        @TypeId(2)
         CONFIGURE,
         /** Let the containers drop what precedes the stream's start. Followed by {@link #PURGE} if it has marks. */
+        @TypeId(3)
         EXPIRE,
         /** Like {@link #EXPIRE}. Only commands from before format 4 start it. */
+        @TypeId(4)
         EXPIRE_DEFERRED,
         /** Remove a deleted stream from its containers. Followed by {@link #PURGE} if it has marks. */
+        @TypeId(5)
         DELETE,
         /** Delete the lineage marks that precede the stream's start, or all those of a deleted stream. */
+        @TypeId(6)
         PURGE
     }
 

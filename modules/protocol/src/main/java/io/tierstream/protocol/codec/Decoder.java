@@ -24,7 +24,7 @@ final class Decoder {
         if (version == 1 && input.isReadable(3) && input.getShort(input.readerIndex()) == RecordCodec.VERSION_MARKER) {
             version = input.skipBytes(Short.BYTES).readUnsignedByte();
             if (version > RecordCodec.FORMAT_VERSION) {
-                throw new IllegalArgumentException("formatVersion=%d is newer than this release's %d"
+                throw new UnknownValueException("formatVersion=%d is newer than this release's %d"
                         .formatted(version, RecordCodec.FORMAT_VERSION));
             }
         }

@@ -47,6 +47,7 @@ final class ValueCodecs {
             boolean nullable,
             Codec codec,
             int version,
+            boolean ignorable,
             @Nullable Object defaultValue,
             boolean encoded) {}
 
@@ -74,10 +75,8 @@ final class ValueCodecs {
         } else if (type == ByteBuf.class) {
             return new Codec((encoder, value) -> encoder.writePayload((ByteBuf) value), Decoder::readPayload);
         } else if (type.isEnum()) {
-            List<?> constants = List.of(type.getEnumConstants());
-            return new Codec(
-                    (encoder, value) -> encoder.writeLong(constants.indexOf(value)),
-                    decoder -> constants.get(decoder.readInt()));
+            var codec = new EnumCodec(type);
+            return new Codec(codec::writeConstant, codec::readConstant);
         } else if (type.isRecord()) {
             return createRecordCodec(type);
         } else if (type.isSealed()) {
@@ -125,12 +124,19 @@ final class ValueCodecs {
             Since since = declaration.getAnnotation(Since.class);
             components[index] = since == null
                     ? new Component(
-                            accessor, nullable, codec, 1, null, !declaration.isAnnotationPresent(InProcess.class))
+                            accessor,
+                            nullable,
+                            codec,
+                            1,
+                            false,
+                            null,
+                            !declaration.isAnnotationPresent(InProcess.class))
                     : new Component(
                             accessor,
                             nullable,
                             codec,
                             since.value(),
+                            since.ignorable(),
                             nullable ? null : createDefault(declaration, codec),
                             true);
             parameterTypes[index] = declaration.getType();
@@ -139,8 +145,11 @@ final class ValueCodecs {
             Constructor<?> constructor = type.getDeclaredConstructor(parameterTypes);
             constructor.setAccessible(true);
             boolean versioned = Arrays.stream(components).anyMatch(component -> component.version > 1);
+            Since since = type.getAnnotation(Since.class);
+            int typeVersion = since == null ? 1 : since.value();
             return new Codec(
                     (encoder, value) -> {
+                        encoder.requireVersion(typeVersion);
                         if (versioned) {
                             encoder.writeVersion();
                         }
@@ -152,7 +161,7 @@ final class ValueCodecs {
         }
     }
 
-    /** A zero byte is the encoding of 0, false, the first enum constant, and every empty value. */
+    /** A zero byte is the encoding of 0, false, the enum constant with the id 0, and every empty value. */
     private static Object createDefault(RecordComponent declaration, Codec codec) {
         Class<?> type = declaration.getType();
         if (type.isRecord() || (type.isSealed() && !type.isEnum()) || type == ByteBuf.class) {
@@ -168,6 +177,13 @@ final class ValueCodecs {
                     continue;
                 }
                 Object componentValue = component.accessor.invoke(value);
+                if (component.version > encoder.getVersion()) {
+                    if (!Objects.equals(componentValue, component.defaultValue)
+                            && (!component.ignorable || component.version <= encoder.getPeerVersion())) {
+                        encoder.requireVersion(component.version);
+                    }
+                    continue;
+                }
                 if (component.nullable) {
                     encoder.writeBoolean(componentValue != null);
                 }
@@ -215,7 +231,7 @@ final class ValueCodecs {
                     int typeId = decoder.readInt();
                     Class<?> member = typesById.get(typeId);
                     if (member == null) {
-                        throw new IllegalArgumentException("typeId=%d is unknown".formatted(typeId));
+                        throw new UnknownValueException("typeId=%d is unknown".formatted(typeId));
                     }
                     return getCodec(member).read(decoder);
                 });

@@ -66,11 +66,13 @@ public sealed interface IcebergMessage extends Message {
     record ChunkChange(Kind kind, String objectKey, long appendTimeMicros) {
         public static final ChunkChange SELECTION_CHANGED = new ChunkChange(Kind.SELECTION_CHANGED, "", 0);
 
-        /** Encoded by ordinal: add constants only at the end. */
         public enum Kind {
+            @TypeId(0)
             ADDED,
+            @TypeId(1)
             REMOVED,
             /** The table must show other rows of the same chunks. */
+            @TypeId(2)
             SELECTION_CHANGED
         }
     }
@@ -126,12 +128,16 @@ public sealed interface IcebergMessage extends Message {
 
     /** How a stored table relates to a container's log. Of the results of a stream's containers, the greatest applies. */
     enum ProgressStatus {
+        @TypeId(0)
         VERIFIED,
         /** The position precedes the incarnations that the container remembers, or the table has no position. */
+        @TypeId(1)
         UNKNOWN,
         /** The stream is unchanged, but the table lacks acknowledged changes, whose version went to an old copy of the bucket. */
+        @TypeId(2)
         STALE,
         /** A copied or rolled-back cluster wrote the table. */
+        @TypeId(3)
         FOREIGN
     }
 }

@@ -1,5 +1,6 @@
 package io.tierstream.protocol.model;
 
+import io.tierstream.protocol.codec.TypeId;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,14 +42,17 @@ public record ClusterView(
         this(clusterId, version, voters, members, containers, List.of());
     }
 
-    /** Encoded by ordinal: add constants only at the end. */
     public enum NodeState {
+        @TypeId(0)
         UP,
         /** Up, but handing over its containers and extents; it receives no new ones. */
+        @TypeId(1)
         DRAINING,
         /** Suspected to have failed. It may return with its data. */
+        @TypeId(2)
         DOWN,
         /** An operator has declared that its data will never return. */
+        @TypeId(3)
         LOST
     }
 

@@ -1,5 +1,6 @@
 package io.tierstream.protocol.model;
 
+import io.tierstream.protocol.codec.TypeId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -28,12 +29,16 @@ public record DeclaredColumn(String name, Type type, List<String> path) {
                             + " _file _pos _deleted _spec_id _partition _row_id _last_updated_sequence_number")
                     .split(" "));
 
-    /** Encoded by ordinal. */
     public enum Type {
+        @TypeId(0)
         BOOLEAN,
+        @TypeId(1)
         LONG,
+        @TypeId(2)
         DOUBLE,
+        @TypeId(3)
         STRING,
+        @TypeId(4)
         TIMESTAMP
     }
 

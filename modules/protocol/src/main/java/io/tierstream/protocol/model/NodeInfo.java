@@ -1,6 +1,7 @@
 package io.tierstream.protocol.model;
 
 import io.tierstream.protocol.codec.Since;
+import io.tierstream.protocol.codec.TypeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -109,10 +110,12 @@ public record NodeInfo(
                 newJournalFailed);
     }
 
-    /** Encoded by ordinal: add constants only at the end. */
     public enum Role {
+        @TypeId(0)
         CONTROLLER,
+        @TypeId(1)
         JOURNAL,
+        @TypeId(2)
         STORE
     }
 }

@@ -1,8 +1,13 @@
 package io.tierstream.protocol.model;
 
-/** The order in which streams are throttled when the journal fills: low first. Encoded by ordinal. */
+import io.tierstream.protocol.codec.TypeId;
+
+/** The order in which streams are throttled when the journal fills: low first. */
 public enum Priority {
+    @TypeId(0)
     LOW,
+    @TypeId(1)
     NORMAL,
+    @TypeId(2)
     HIGH
 }

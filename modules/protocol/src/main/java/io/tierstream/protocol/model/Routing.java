@@ -1,18 +1,22 @@
 package io.tierstream.protocol.model;
 
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.TypeId;
 
 /**
  * Maps an event key to the routing bytes whose ranges segments cover. A null key routes as the empty key. The mapping is
- * part of the stored format. Encoded by ordinal: add constants only at the end.
+ * part of the stored format.
  */
 public enum Routing {
     /** The key itself, so that a key prefix is a range of segments. */
+    @TypeId(0)
     ORDERED(0),
 
     /** A 32-bit hash of the key, then the key. Spreads keys that only ever grow. */
+    @TypeId(1)
     HASHED(Integer.BYTES),
     /** A fixed number of partitions, each a chain of segments that moves but never splits. See {@link KeyRouter}. */
+    @TypeId(2)
     PARTITIONED(0);
 
     /** The size of an array that holds any routing bytes. */

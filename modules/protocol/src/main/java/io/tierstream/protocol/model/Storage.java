@@ -1,10 +1,14 @@
 package io.tierstream.protocol.model;
 
-/** How tiering stores the values of a stream. Stream readers get the same bytes from both. Encoded by ordinal. */
+import io.tierstream.protocol.codec.TypeId;
+
+/** How tiering stores the values of a stream. Stream readers get the same bytes from both. */
 public enum Storage {
     /** In the column {@code value}. */
+    @TypeId(0)
     ROWS,
 
     /** Field by field, where that is smaller. SQL engines then see the declared columns and a null {@code value}. */
+    @TypeId(1)
     COLUMNS
 }

@@ -2,10 +2,17 @@ package io.tierstream.protocol.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.RecordCodec;
+import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.codec.UnknownValueException;
+import io.tierstream.protocol.codec.Varints;
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.TierstreamException;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +31,7 @@ final class FrameDecoder {
     private @Nullable ByteBuf frame;
     private int reservedBytes;
     private boolean largeFrameExpected;
-    private boolean emptyFramesAllowed;
+    private @Nullable IntConsumer versionListener;
     private int maxFrameBytes = Limits.MAX_FRAME_BYTES;
     private int maxLaterFrameBytes = Limits.MAX_FRAME_BYTES;
     private int maxListElements = Integer.MAX_VALUE;
@@ -40,9 +47,9 @@ final class FrameDecoder {
         maxListElements = listElements;
     }
 
-    /** Skips the empty frames that the accepting end of a connection may send. */
-    void allowEmptyFrames() {
-        emptyFramesAllowed = true;
+    /** Accepts the frames without a message that the accepting end of a connection may send: empty ones, and its version. */
+    void allowControlFrames(IntConsumer listener) {
+        versionListener = listener;
     }
 
     /** Returns the memory that an incomplete frame holds. */
@@ -67,7 +74,8 @@ final class FrameDecoder {
     /**
      * Consumes {@code input} up to the end of the next frame.
      *
-     * @return a message that the caller owns, or null when more input is needed
+     * @return a message that the caller owns, or null when more input is needed. The body of a request or a response that only
+     *     a later release knows is a {@link Failure}.
      * @throws TierstreamException when the frame is malformed or too large
      */
     @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares content.
@@ -93,11 +101,32 @@ final class FrameDecoder {
     private Message decodeFrame(ByteBuf content) {
         largeFrameExpected = frameBytes >= LoopBuffers.READ_BUFFER_BYTES / 2;
         maxFrameBytes = maxLaterFrameBytes;
+        int startIndex = content.readerIndex();
         try {
             return RecordCodec.decode(Message.class, content, maxListElements);
+        } catch (TierstreamException exception) {
+            if (exception.getCause() instanceof UnknownValueException cause) {
+                return replaceUnknownMessage(content.readerIndex(startIndex), cause);
+            }
+            throw exception;
         } finally {
             releaseFrame();
         }
+    }
+
+    /** A request or a response of a later release fails by itself, and leaves the connection open. */
+    private static Message replaceUnknownMessage(ByteBuf content, UnknownValueException cause) {
+        var failure = new Failure(
+                ErrorCode.UNSUPPORTED_VERSION,
+                "a message needs a later protocol version than %d: %s"
+                        .formatted(RecordCodec.FORMAT_VERSION, cause.getMessage()));
+        long typeId = Varints.readSigned(content);
+        if (typeId == Request.class.getAnnotation(TypeId.class).value()) {
+            return new Request(Varints.readSigned(content), failure);
+        } else if (typeId == Response.class.getAnnotation(TypeId.class).value()) {
+            return new Response(Varints.readSigned(content), failure);
+        }
+        throw failure.toException();
     }
 
     /** Discards the current frame, if there is one. */
@@ -117,8 +146,14 @@ final class FrameDecoder {
                 return false;
             }
             frameBytes = frameBytes << Byte.SIZE | input.readUnsignedByte();
-            if (++lengthByteCount == FrameEncoder.LENGTH_BYTES && frameBytes == 0 && emptyFramesAllowed) {
+            if (++lengthByteCount == FrameEncoder.LENGTH_BYTES
+                    && versionListener != null
+                    && frameBytes <= 0
+                    && frameBytes >= -RecordCodec.FORMAT_VERSION) {
                 lengthByteCount = 0;
+                if (frameBytes < 0) {
+                    versionListener.accept(-frameBytes);
+                }
             }
         }
         if (frameBytes < 1 || frameBytes > maxFrameBytes) {

@@ -33,6 +33,7 @@ final class FrameEncoder {
     private long completedBytes;
     private @Nullable ByteBuf sharedBuffer;
     private int previousSharedBytes;
+    private int peerVersion = RecordCodec.MIN_VERSION;
 
     FrameEncoder(ByteBufAllocator allocator) {
         this.allocator = allocator;
@@ -40,6 +41,15 @@ final class FrameEncoder {
 
     void addPreamble(Service service) {
         Preamble.write(getSharedBuffer(), service);
+    }
+
+    void setPeerVersion(int version) {
+        peerVersion = version;
+    }
+
+    /** Adds a frame that names the connection's version, as a negative length. */
+    void addVersionFrame() {
+        getSharedBuffer().writeInt(-peerVersion);
     }
 
     /** Adds a frame without a message, which only shows that the sender is reading. */
@@ -54,7 +64,7 @@ final class FrameEncoder {
     void addMessage(Message message) {
         ByteBuf output = getSharedBuffer();
         int lengthIndex = output.writerIndex();
-        ByteBuf payload = RecordCodec.encode(Message.class, message, output.writeInt(0));
+        ByteBuf payload = RecordCodec.encode(Message.class, message, output.writeInt(0), peerVersion);
         int payloadBytes = payload == null ? 0 : payload.readableBytes();
         int frameBytes = output.writerIndex() - lengthIndex - LENGTH_BYTES + payloadBytes;
         if (frameBytes > Limits.MAX_FRAME_BYTES && message instanceof Response response) {

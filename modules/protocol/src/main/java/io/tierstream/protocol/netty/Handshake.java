@@ -55,10 +55,10 @@ final class Handshake implements ChannelInput.Receiver {
             return;
         }
         try {
-            Service service = Preamble.read(input);
-            if (service != null) {
+            Preamble preamble = Preamble.read(input);
+            if (preamble != null) {
                 endHandshake();
-                routeChannel(bindingFinder.apply(service), identifyPeer(service));
+                routeChannel(bindingFinder.apply(preamble.service()), identifyPeer(preamble.service()), preamble);
             }
         } catch (TierstreamException exception) {
             endHandshake();
@@ -103,7 +103,7 @@ final class Handshake implements ChannelInput.Receiver {
         }
     }
 
-    private void routeChannel(@Nullable ServiceBinding binding, PeerKind peerKind) {
+    private void routeChannel(@Nullable ServiceBinding binding, PeerKind peerKind, Preamble preamble) {
         routed = true;
         if (binding == null) {
             channel.close();
@@ -114,13 +114,14 @@ final class Handshake implements ChannelInput.Receiver {
         channel.deregister()
                 .addListener(deregistration -> acceptLoop.execute(() -> {
                     boolean channelOpen = channel.isOpen();
-                    binding.getLoop().execute(() -> startConnection(binding, peerKind, channelOpen));
+                    binding.getLoop().execute(() -> startConnection(binding, peerKind, preamble, channelOpen));
                 }));
     }
 
-    private void startConnection(ServiceBinding binding, PeerKind peerKind, boolean channelOpen) {
+    private void startConnection(ServiceBinding binding, PeerKind peerKind, Preamble preamble, boolean channelOpen) {
         var connection = new SocketConnection(binding.getLoop());
         connection.setPeerKind(peerKind);
+        connection.agreeOnVersion(preamble);
         binding.acceptConnection(connection);
         if (channelOpen) {
             connection.adoptChannel(channel);

@@ -10,6 +10,8 @@ import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
@@ -98,7 +100,7 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
         var connection = new SocketConnection(loop);
         connection.setHandler(handler);
         connection.encoder.addPreamble(service);
-        connection.decoder.allowEmptyFrames();
+        connection.decoder.allowControlFrames(connection.encoder::setPeerVersion);
         connection.restartTimeout(loop.getRuntime().getConnectTimeout().toNanos());
         loop.getRuntime()
                 .getHostResolver()
@@ -148,6 +150,14 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
                     Limits.MAX_FIRST_FRAME_BYTES, Limits.MAX_CLIENT_FRAME_BYTES, Limits.MAX_CLIENT_LIST_ELEMENTS);
         } else if (kind == PeerKind.UNKNOWN) {
             decoder.setLimits(Limits.MAX_FRAME_BYTES, Limits.MAX_FRAME_BYTES, MAX_UNKNOWN_PEER_LIST_ELEMENTS);
+        }
+    }
+
+    /** Sets the version of an accepted socket, and tells the peer unless it assumes that one. */
+    void agreeOnVersion(Preamble preamble) {
+        encoder.setPeerVersion(preamble.getAgreedVersion());
+        if (preamble.getAgreedVersion() > preamble.minVersion()) {
+            encoder.addVersionFrame();
         }
     }
 
@@ -267,8 +277,13 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
                     }
                     return;
                 }
-                receivedFrameCount++;
-                deliverMessage(message);
+                // A client's first message must be its credential, which the service checks.
+                boolean firstOfClient = receivedFrameCount++ == 0 && peerKind == PeerKind.CLIENT;
+                if (!firstOfClient && message instanceof Request request && request.body() instanceof Failure failure && failure.code() == ErrorCode.UNSUPPORTED_VERSION) {
+                    send(new Response(request.requestId(), request.body()));
+                } else {
+                    deliverMessage(message);
+                }
             }
         } catch (TierstreamException exception) {
             refuseInput(exception);

@@ -109,8 +109,9 @@ class ClientLimitsTest implements ConnectionHandler {
         ByteBuf preamble = Unpooled.buffer();
         Preamble.write(preamble, Service.HISTORY);
 
-        assertThat(Preamble.read(preamble.setByte(4, Preamble.PROTOCOL_VERSION + 1)))
-                .isEqualTo(Service.HISTORY);
+        assertThat(Preamble.read(preamble.setByte(4, RecordCodec.FORMAT_VERSION + 1)))
+                .extracting(Preamble::service, Preamble::getAgreedVersion)
+                .containsExactly(Service.HISTORY, RecordCodec.FORMAT_VERSION);
     }
 
     private Socket sendMessages(Message message, int count) throws IOException {

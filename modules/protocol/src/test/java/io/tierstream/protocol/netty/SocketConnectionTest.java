@@ -11,10 +11,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.codec.RecordCodec;
+import io.tierstream.protocol.codec.Varints;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.netty.TransportFixture.Endpoint;
 import io.tierstream.protocol.netty.TransportFixture.Transport;
@@ -107,7 +109,30 @@ class SocketConnectionTest {
     @Test
     void refusesAnUnsupportedVersionOrServiceKindWithTheReason() throws IOException {
         assertThat(readRefusal(createPreamble().setShort(4, 0x0909))).contains("protocolVersion=9", "version 4");
+        assertThat(readRefusal(createPreamble().setShort(4, 0x0303))).contains("protocolVersion=3", "version 4");
         assertThat(readRefusal(createPreamble().setShort(6, 99))).contains("serviceKind=99");
+    }
+
+    @Test
+    void namesTheAgreedVersionAndFailsOnlyTheRequestOfAnUnknownType() throws IOException {
+        ByteBuf frames = createPreamble().setShort(4, 0x0901).writeInt(4);
+        for (int value : new int[] {1, 7, 8000}) { // A request, its id, and the type of its body.
+            Varints.writeSigned(value, frames);
+        }
+        frames.writeInt(1).writeBytes(RecordCodec.encodeToArray(Message.class, new Success()));
+        try (var socket = new Socket(
+                InetAddress.getLoopbackAddress(), fixture.server.getAddress().port())) {
+            socket.setSoTimeout((int) TIMEOUT.toMillis());
+            socket.getOutputStream().write(ByteBufUtil.getBytes(frames));
+            var input = new DataInputStream(socket.getInputStream());
+
+            assertThat(input.readInt()).isEqualTo(-RecordCodec.FORMAT_VERSION);
+            var response = (Message.Response) RecordCodec.decode(Message.class, input.readNBytes(input.readInt()));
+            assertThat(response.requestId()).isEqualTo(7);
+            assertThat(((Failure) response.body()).code()).isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
+            assertThat(((Failure) response.body()).message()).contains("typeId=8000");
+            assertThat(fixture.takeAcceptedEndpoint().takeMessage()).isEqualTo(new Success());
+        }
     }
 
     @Test

@@ -1,16 +1,25 @@
 package io.tierstream.store.index;
 
+import io.tierstream.protocol.codec.TypeId;
+
 /** The sort key of an {@link IndexEntry}. The components that its kind does not use are 0 or empty. */
 public record IndexKey(Kind kind, long streamId, long segmentId, long endOffset, String objectKey)
         implements Comparable<IndexKey> {
-    /** Encoded and sorted by ordinal. */
+    /** Sorted by ordinal. */
     public enum Kind {
+        @TypeId(0)
         SLICE,
+        @TypeId(1)
         SEGMENT,
+        @TypeId(2)
         SEGMENT_LINK,
+        @TypeId(3)
         OBJECT,
+        @TypeId(4)
         DROPPED_PREFIX,
+        @TypeId(5)
         FINGERPRINTS,
+        @TypeId(6)
         WINDOW_AGES
     }
 
