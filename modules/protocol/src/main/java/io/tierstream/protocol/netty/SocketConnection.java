@@ -279,7 +279,10 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
                 }
                 // A client's first message must be its credential, which the service checks.
                 boolean firstOfClient = receivedFrameCount++ == 0 && peerKind == PeerKind.CLIENT;
-                if (!firstOfClient && message instanceof Request request && request.body() instanceof Failure failure && failure.code() == ErrorCode.UNSUPPORTED_VERSION) {
+                if (!firstOfClient
+                        && message instanceof Request request
+                        && request.body() instanceof Failure failure
+                        && failure.code() == ErrorCode.UNSUPPORTED_VERSION) {
                     send(new Response(request.requestId(), request.body()));
                 } else {
                     deliverMessage(message);
