@@ -129,8 +129,8 @@ class TierstreamClientTest {
         var random = new Random(1);
         try (EventWriter writer = client.createWriter(STREAM)) {
             for (int burstIndex = 0; burstIndex < 60; burstIndex++) {
-                int batchingPercent = 50 * random.nextInt(3);
-                changeCluster(() -> cluster.batchingPercent = batchingPercent);
+                int requestIntervalMicros = 4000 * random.nextInt(3);
+                changeCluster(() -> cluster.requestIntervalMicros = requestIntervalMicros);
                 CompletableFuture<?>[] appends = IntStream.range(0, 1 << random.nextInt(10))
                         .mapToObj(index -> writer.append("a", VALUE))
                         .toArray(CompletableFuture<?>[]::new);

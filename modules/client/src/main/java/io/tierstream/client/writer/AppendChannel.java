@@ -436,7 +436,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         probing = false;
         progressNanos = loop.getNanos();
         requestLost = false;
-        pacer.recordResult(result.batchingPercent());
+        pacer.recordResult(result.requestIntervalMicros());
         sizer.recordResult(result, requestFilled);
         requestFilled = false;
         sentBatches.prefetchQueues(prefetcher, result.batchCount());

@@ -1,5 +1,6 @@
 package io.tierstream.client.writer;
 
+import io.tierstream.protocol.runtime.BatchPolicy;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -7,11 +8,12 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Sends the small requests of one {@link ChannelPool} in rounds, so that under load requests grow instead of multiplying.
- * The interval is the share of {@code maxDelayNanos} that the busiest container asks for. The first events after a silent
+ * {@link BatchPolicy} chooses the interval. The first events after a silent
  * interval are not delayed. Nor is a caller that waits for each acknowledgement, since there is nothing to batch its events
  * with. Confined to its event loop.
  */
 final class RequestPacer {
+    private static final int MEAN_ROUND_COUNT = 8;
     private static final int POLLS_PER_ROUND = 12;
     private static final long MAX_POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -24,7 +26,8 @@ final class RequestPacer {
     private long lastRoundNanos;
     private int eventCountSinceRound;
     private boolean answeredSinceRound;
-    private int maxPercentSinceRound;
+    private int maxIntervalMicrosSinceRound;
+    private double meanContainerCount = 1;
     private long intervalNanos;
 
     RequestPacer(EventLoop loop, long maxDelayNanos) {
@@ -54,9 +57,9 @@ final class RequestPacer {
         eventCountSinceRound += eventCount;
     }
 
-    void recordResult(int batchingPercent) {
+    void recordResult(int requestIntervalMicros) {
         answeredSinceRound = true;
-        maxPercentSinceRound = Math.max(maxPercentSinceRound, Math.min(batchingPercent, 100));
+        maxIntervalMicrosSinceRound = Math.max(maxIntervalMicrosSinceRound, requestIntervalMicros);
     }
 
     private void scheduleRound() {
@@ -76,13 +79,14 @@ final class RequestPacer {
 
     private void runRound() {
         if (answeredSinceRound) {
-            intervalNanos = maxDelayNanos * maxPercentSinceRound / 100;
+            intervalNanos = BatchPolicy.computeRoundNanos(TimeUnit.MICROSECONDS.toNanos(maxIntervalMicrosSinceRound), meanContainerCount, maxDelayNanos);
         }
         loop.allowPollDelay(isPacing() ? Math.min(intervalNanos / POLLS_PER_ROUND, MAX_POLL_DELAY_NANOS) : 0);
         answeredSinceRound = false;
-        maxPercentSinceRound = 0;
+        maxIntervalMicrosSinceRound = 0;
         eventCountSinceRound = 0;
         runQueuedTasks(drainTasks);
+        meanContainerCount += (sendTasks.size() - meanContainerCount) / MEAN_ROUND_COUNT;
         runQueuedTasks(sendTasks);
         roundScheduled = false;
         if (!drainTasks.isEmpty() || !sendTasks.isEmpty()) {

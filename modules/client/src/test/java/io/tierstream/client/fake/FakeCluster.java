@@ -81,7 +81,7 @@ public final class FakeCluster {
     public BiFunction<Integer, Message, Message> containerScript;
     public String clusterId = "fake";
     public long appendTimeMicros = 1000;
-    public int batchingPercent = 100;
+    public int requestIntervalMicros = 5000;
 
     /** The dictionaries that containers offer to writers, oldest first. */
     public final List<Bytes> dictionaries = new ArrayList<>();

@@ -207,7 +207,7 @@ final class FakeContainerConnection implements ConnectionHandler {
                     batchCount,
                     List.copyOf(refusals),
                     List.copyOf(duplicates),
-                    cluster.batchingPercent,
+                    cluster.requestIntervalMicros,
                     cluster.resultTimes));
             reportedBatchCount = batchCount;
             refusals.clear();

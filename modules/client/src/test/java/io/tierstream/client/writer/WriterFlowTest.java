@@ -73,12 +73,31 @@ class WriterFlowTest {
         cluster.createStream();
         RecordingWriter writer = openConnectedWriter();
 
-        cluster.batchingPercent = 40;
+        cluster.requestIntervalMicros = 2000;
         assertThat(countRequestsForSteadyLoad(writer)).isBetween(48, 52);
-        cluster.batchingPercent = 0;
+        cluster.requestIntervalMicros = 0;
         assertThat(countRequestsForSteadyLoad(writer)).isBetween(190, 201);
-        cluster.batchingPercent = 100;
+        cluster.requestIntervalMicros = 1_000_000;
         assertThat(countRequestsForSteadyLoad(writer)).isBetween(20, 24);
+    }
+
+    @Test
+    void lengthensTheRoundWithTheRootOfTheContainerCount() {
+        cluster.addContainer(0);
+        cluster.createStream("b", "c", "d");
+        fixture.awaitResult(fixture.client.fetchView(ClientFixture.TIMEOUT));
+        RecordingWriter writer = openConnectedWriter();
+        cluster.requestIntervalMicros = 2000;
+
+        for (int count = 0; count < 1000; count++) {
+            if (count == 200) {
+                cluster.appendRequestSizes.clear();
+            }
+            writer.appendKeys("a", "b", "c", "d");
+            fixture.world.runFor(Duration.ofNanos(500_000));
+        }
+
+        assertThat(cluster.appendRequestSizes).hasSizeBetween(4 * 99, 4 * 102);
     }
 
     @Test

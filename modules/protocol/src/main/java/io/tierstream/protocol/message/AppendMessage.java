@@ -80,7 +80,7 @@ public sealed interface AppendMessage extends Message {
      * A cumulative result. Of the batches below {@code batchCount} that no earlier result covered, those in
      * {@code refusals} were not stored, and every other one is durable. Both lists are in batch order.
      *
-     * @param batchingPercent from 0 to 100, the share of its longest batch delay that the client should use
+     * @param requestIntervalMicros the container's {@link io.tierstream.protocol.runtime.BatchPolicy.Intervals#requestNanos}
      * @param times the stages that the container observed, for the first request that this result covers
      */
     @TypeId(13)
@@ -88,7 +88,7 @@ public sealed interface AppendMessage extends Message {
             long batchCount,
             List<Refusal> refusals,
             List<Duplicates> duplicates,
-            int batchingPercent,
+            int requestIntervalMicros,
             AppendTimes times)
             implements AppendMessage {}
 
