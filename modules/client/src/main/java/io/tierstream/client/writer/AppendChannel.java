@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The append protocol towards one container, for one or many writers. It packs batches of its segment queues into requests,
@@ -48,7 +49,7 @@ import java.util.function.Consumer;
  * that an unreachable owner does not cost a resend of the backlog on every retry. A new owner gets a full window at once. Confined to its event loop.
  */
 final class AppendChannel implements OwnerConnection.Listener {
-
+    /** Behind a container that is slower than the events arrive, they gather into larger requests. */
     private static final int MAX_REQUESTS_IN_FLIGHT = 4;
 
     /** Rounds already limit the rate of small requests, which so need not wait for a slow container. */
@@ -64,7 +65,7 @@ final class AppendChannel implements OwnerConnection.Listener {
     private final int containerId;
     private final Consumer<DictionaryOffered> offerListener;
     private final Consumer<WriterThrottled> throttleListener;
-    private final RequestSizer sizer = new RequestSizer();
+    private final SendWindow window;
     private final Prefetcher prefetcher = new Prefetcher();
     private final Runnable sendTask = this::runSendTask;
     private final Runnable pacedSendTask = this::sendPacedRequests;
@@ -92,7 +93,6 @@ final class AppendChannel implements OwnerConnection.Listener {
     private long unsentBytes;
     private boolean urgent;
     private boolean probing;
-    private boolean requestFilled;
     private boolean sendTaskQueued;
     private boolean awaitingRound;
     private int queueCount;
@@ -124,6 +124,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         this.containerId = containerId;
         this.connection = new OwnerConnection(cluster, containerId, true, this);
         this.progressNanos = loop.getNanos();
+        this.window = new SendWindow(progressNanos);
     }
 
     /** Returns the number of connections that have ended. */
@@ -251,9 +252,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         stampRequested = false;
         openHandles.clear();
         dictionariesByHandle.clear();
-        if (!probing && !sentRequests.isEmpty()) {
-            sizer.halveLimit();
-        }
+        window.reset();
         progressNanos = getProgressNanos();
         sentRequests.clear();
         queuesWithEarlyReady.clear();
@@ -287,17 +286,8 @@ final class AppendChannel implements OwnerConnection.Listener {
         if (probing) {
             return sentRequests.isEmpty();
         }
-        if (sentRequests.size() < MAX_REQUESTS_IN_FLIGHT) {
-            return true;
-        }
-        if (sentRequests.size() >= MAX_PACED_REQUESTS_IN_FLIGHT || !pacer.isPacing()) {
-            return false;
-        }
-        long byteCount = 0;
-        for (SentRequest request : sentRequests) {
-            byteCount += request.byteCount();
-        }
-        return byteCount < (MAX_REQUESTS_IN_FLIGHT - 1L) * sizer.getMaxBytes();
+        int maxRequestCount = pacer.isPacing() ? MAX_PACED_REQUESTS_IN_FLIGHT : MAX_REQUESTS_IN_FLIGHT;
+        return sentRequests.size() < maxRequestCount && window.isOpen(loop.getNanos());
     }
 
     private boolean isRequestDue() {
@@ -329,13 +319,13 @@ final class AppendChannel implements OwnerConnection.Listener {
 
     private void sendDueRequests() {
         while (isRequestDue() && canSend()) {
-            int requestBytes = selectBatches(probing ? SegmentQueue.PROBE_BYTES : sizer.getMaxBytes());
+            int requestBytes =
+                    selectBatches(probing ? SegmentQueue.PROBE_BYTES : window.getMaxRequestBytes(loop.getNanos()));
             if (requestBytes > 0) {
                 sendSelectedBatches(requestBytes, loop.getNanos());
             }
             unsentBytes = 0;
             urgent = !sendOrder.isEmpty(); // What did not fit has already waited.
-            requestFilled |= urgent;
         }
     }
 
@@ -394,6 +384,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         selectedQueues.clear();
         sentRequests.add(new SentRequest(
                 sentBatches.getEndNumber(), requestEventCount, requestBytes, nowNanos - maxAgeNanos, nowNanos));
+        window.recordRequest(requestBytes);
         pacer.recordRequest(requestEventCount);
         boolean packed = length < requestBytes;
         ByteBuf compressed = packed ? null : compressor.tryCompressIfIdle(loop::getCpuPercent, batches);
@@ -437,11 +428,16 @@ final class AppendChannel implements OwnerConnection.Listener {
         progressNanos = loop.getNanos();
         requestLost = false;
         pacer.recordResult(result.requestIntervalMicros());
-        sizer.recordResult(result, requestFilled);
-        requestFilled = false;
         sentBatches.prefetchQueues(prefetcher, result.batchCount());
         while (!sentRequests.isEmpty() && sentRequests.element().endNumber() <= result.batchCount()) {
-            AppendTimes sample = timer.recordResult(sentRequests.remove(), result.times(), containerId);
+            SentRequest request = sentRequests.remove();
+            window.recordResult(
+                    request.byteCount(),
+                    !result.refusals().isEmpty(),
+                    progressNanos - request.sentNanos(),
+                    result.times(),
+                    progressNanos);
+            AppendTimes sample = timer.recordResult(request, result.times(), containerId);
             if (sample != null) {
                 connection.send(new ReportAppendTimes(sample));
             }

@@ -87,7 +87,6 @@ public final class FakeCluster {
     public final List<Bytes> dictionaries = new ArrayList<>();
 
     public int packedEventCount;
-    public AppendTimes resultTimes = AppendTimes.ZERO;
 
     public boolean hasQuorum = true;
     public boolean refusalsNameSuccessors = true;

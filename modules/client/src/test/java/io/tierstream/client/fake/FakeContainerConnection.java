@@ -38,6 +38,7 @@ import io.tierstream.protocol.message.SegmentMessage.GetSuccessors;
 import io.tierstream.protocol.message.SegmentMessage.GetTailsAfterTime;
 import io.tierstream.protocol.message.SegmentMessage.SegmentList;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
+import io.tierstream.protocol.model.AppendTimes;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -208,7 +209,7 @@ final class FakeContainerConnection implements ConnectionHandler {
                     List.copyOf(refusals),
                     List.copyOf(duplicates),
                     cluster.requestIntervalMicros,
-                    cluster.resultTimes));
+                    AppendTimes.ZERO));
             reportedBatchCount = batchCount;
             refusals.clear();
             duplicates.clear();

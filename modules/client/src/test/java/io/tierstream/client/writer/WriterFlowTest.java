@@ -196,13 +196,27 @@ class WriterFlowTest {
         assertThat(cluster.appendRequestSizes.subList(0, 4)).allMatch(size -> size <= 32 << 10);
         assertThat(cluster.appendRequestSizes).anyMatch(size -> size > 1_000_000);
 
-        cluster.resultTimes = new AppendTimes(0, 50_000, 0, 0, 0);
         appendKilobytes(writer, "a", 12_000);
-        fixture.world.runUntil(writer::isFullyAcknowledged, Duration.ofSeconds(1));
+        while (!writer.isFullyAcknowledged()) {
+            delayResults(50);
+        }
 
         int requestCount = cluster.appendRequestSizes.size();
         assertThat(cluster.appendRequestSizes.subList(requestCount - 8, requestCount))
                 .allMatch(size -> size <= 32 << 10);
+    }
+
+    @Test
+    void drainsABacklogInGrowingRequestsWhileTheContainerMakesThemWaitBriefly() {
+        cluster.createStream();
+        RecordingWriter writer = openConnectedWriter();
+        appendKilobytes(writer, "a", 20_000);
+
+        for (int count = 0; count < 30; count++) {
+            delayResults(10);
+        }
+
+        assertThat(writer.isFullyAcknowledged()).isTrue();
     }
 
     @Test
@@ -386,6 +400,15 @@ class WriterFlowTest {
         fixture.awaitResult(flush);
 
         assertThat(writer.acknowledged).containsExactly("z=1", "a=0");
+    }
+
+    /** Lets container 0 answer what it has received only after {@code millis}. */
+    private void delayResults(int millis) {
+        cluster.silentContainerIds.add(0);
+        fixture.runForMillis(millis);
+        cluster.silentContainerIds.clear();
+        cluster.publishChanges();
+        fixture.world.runFor(Duration.ofNanos(100_000));
     }
 
     /** Appends two events every 500 microseconds for 100 ms. */

@@ -11,6 +11,8 @@ import java.util.concurrent.TimeUnit;
  * request for each writer connection and container, so its interval grows with the root of both counts. See journal/batching.md.
  */
 public final class BatchPolicy {
+    public static final int MAX_WINDOW_BYTES = 4 << 20;
+
     /** The intervals of a fully loaded container on a fast network. The first is that of one connection and one container. */
     private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(350);
 
@@ -30,6 +32,12 @@ public final class BatchPolicy {
     private static final Ramp SLOW_NETWORK_RAMP = new Ramp(3_000, 5_500);
 
     private static final int SLOW_NETWORK_EXTRA_PERCENT = 150;
+
+    /** How long requests wait at a saturated container. The rest of a backlog stays in the writers, where a split need not resend it. */
+    private static final long TOLERATED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+    private static final int MIN_WINDOW_BYTES = 128 << 10;
+    private static final int FULL_REQUESTS_PER_WINDOW = 4;
 
     private BatchPolicy() {}
 
@@ -67,5 +75,22 @@ public final class BatchPolicy {
      */
     public static long computeRoundNanos(long requestNanos, double containerCount, long maxDelayNanos) {
         return Math.min((long) (requestNanos * Math.sqrt(Math.max(containerCount, 1))), maxDelayNanos);
+    }
+
+    /** Returns the time whose deliveries a connection may have in flight, given its round trip without waiting. */
+    public static long computeHorizonNanos(long roundTripNanos) {
+        return TOLERATED_WAIT_NANOS + 2 * roundTripNanos;
+    }
+
+    /**
+     * Returns the bytes that a connection may have in flight, given those that it has delivered within its horizon. With a backlog,
+     * the window so doubles in about a round trip until the container saturates, and each connection then keeps its share.
+     */
+    public static int computeWindowBytes(long deliveredBytes) {
+        return (int) Math.max(MIN_WINDOW_BYTES, Math.min(deliveredBytes, MAX_WINDOW_BYTES));
+    }
+
+    public static int computeMaxRequestBytes(int windowBytes) {
+        return windowBytes / FULL_REQUESTS_PER_WINDOW;
     }
 }

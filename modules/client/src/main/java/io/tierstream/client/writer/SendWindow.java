@@ -1,0 +1,58 @@
+package io.tierstream.client.writer;
+
+import io.tierstream.protocol.model.AppendTimes;
+import io.tierstream.protocol.runtime.BatchPolicy;
+
+/** The bytes that one channel has in flight, and their limit, which {@link BatchPolicy} derives from its recent results. */
+final class SendWindow {
+    private long inFlightBytes;
+    private long deliveredBytes;
+    private long deliveryNanos;
+    private long minRoundTripNanos = Long.MAX_VALUE;
+    private long horizonNanos = BatchPolicy.computeHorizonNanos(0);
+
+    SendWindow(long nowNanos) {
+        this.deliveryNanos = nowNanos;
+    }
+
+    boolean isOpen(long nowNanos) {
+        return inFlightBytes == 0 || inFlightBytes + getMaxRequestBytes(nowNanos) <= computeWindowBytes(nowNanos);
+    }
+
+    int getMaxRequestBytes(long nowNanos) {
+        return BatchPolicy.computeMaxRequestBytes(computeWindowBytes(nowNanos));
+    }
+
+    void recordRequest(int byteCount) {
+        inFlightBytes += byteCount;
+    }
+
+    /** Counts the result of a request. A refused one has delivered nothing. */
+    void recordResult(int byteCount, boolean refused, long roundTripNanos, AppendTimes times, long nowNanos) {
+        inFlightBytes -= byteCount;
+        minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
+        long commitNanos = 1000L * times.replicaMicros() + 1000L * times.syncMicros();
+        horizonNanos = BatchPolicy.computeHorizonNanos(minRoundTripNanos + commitNanos);
+        // One result can cover the whole window, and would renew it however late it came.
+        double timeliness = (double) horizonNanos / Math.max(horizonNanos, roundTripNanos);
+        long timelyBytes = refused ? 0 : (long) (byteCount * timeliness * timeliness);
+        deliveredBytes = Math.min(decayDeliveredBytes(nowNanos) + timelyBytes, BatchPolicy.MAX_WINDOW_BYTES);
+        deliveryNanos = nowNanos;
+    }
+
+    /** Starts again for a new connection. A link that breaks needs small requests, and so does a new owner, to which all writers resend. */
+    void reset() {
+        inFlightBytes = 0;
+        deliveredBytes = 0;
+        minRoundTripNanos = Long.MAX_VALUE;
+    }
+
+    private int computeWindowBytes(long nowNanos) {
+        return BatchPolicy.computeWindowBytes(decayDeliveredBytes(nowNanos));
+    }
+
+    /** Returns the delivery rate times the horizon, as a sum that decays with that time constant. */
+    private long decayDeliveredBytes(long nowNanos) {
+        return (long) (deliveredBytes * ((double) horizonNanos / (horizonNanos + nowNanos - deliveryNanos)));
+    }
+}
