@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param connectTimeout the limit on {@link TierstreamClient#connect}
  * @param requestTimeout the limit on each step of an admin operation, or of opening a writer or a reader
  * @param maxBatchDelay the longest interval between a writer's append requests, unless they are large. The interval grows
- *     from zero to this value with the load of the containers. A longer delay costs latency under load and saves server CPU.
+ *     from zero with the load of the containers, their number and that of their writers. A lower limit costs server CPU.
  * @param credentials null for a cluster without TLS and authentication
  */
 public record ClientOptions(

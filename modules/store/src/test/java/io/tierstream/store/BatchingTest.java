@@ -38,9 +38,9 @@ class BatchingTest extends StoreFixture {
         world.runFor(Duration.ofMillis(10));
 
         assertThat(writer.received.getMessages(AppendResult.class))
-                .extracting(AppendResult::batchingPercent)
+                .extracting(AppendResult::requestIntervalMicros)
                 .startsWith(0)
-                .endsWith(100);
+                .endsWith(350);
         assertThat(observedMessageCounts).hasSizeBetween(6, 8);
         assertThat(reader.getEvents()).hasSize(150 * 500);
     }

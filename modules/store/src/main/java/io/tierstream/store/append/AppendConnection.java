@@ -60,6 +60,7 @@ public final class AppendConnection implements InputGate.Input {
     private List<Refusal> refusals = List.of();
     private List<Duplicates> duplicates = List.of();
     private long batchCount;
+    private int meterWindowNumber;
 
     private boolean closed;
     private long pauseChangeNanos;
@@ -206,6 +207,7 @@ public final class AppendConnection implements InputGate.Input {
     }
 
     void queueResult(long requestArrivalNanos) {
+        meterWindowNumber = service.getBatchingMeter().recordRequest(meterWindowNumber);
         long endIndex = logWriter.getEndIndex();
         PendingResult last = pendingResults.peekLast();
         boolean extendsLast = last != null && last.endIndex == endIndex;
@@ -234,7 +236,7 @@ public final class AppendConnection implements InputGate.Input {
                 result.batchCount,
                 result.refusals,
                 result.duplicates,
-                service.getBatchingPercent(),
+                AppendTimes.convertToMicros(service.getBatchingMeter().getIntervals().requestNanos()),
                 logWriter.getCommitMeter().computeTimes(result.arrivalNanos)));
     }
 

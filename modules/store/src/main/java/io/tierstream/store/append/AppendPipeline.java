@@ -24,7 +24,7 @@ final class AppendPipeline {
     private final WriterAdmission admission;
     private final AppendThrottle throttle;
     private final LoadMeter loadMeter;
-    private final BatchingLevel batchingLevel;
+    private final BatchingMeter batchingMeter;
     private final StampClock stampClock;
     private final LongConsumer hourListener;
     private long nowNanos;
@@ -38,13 +38,13 @@ final class AppendPipeline {
             WriterAdmission admission,
             AppendThrottle throttle,
             LoadMeter loadMeter,
-            BatchingLevel batchingLevel,
+            BatchingMeter batchingMeter,
             LongConsumer hourListener) {
         this.context = context;
         this.admission = admission;
         this.throttle = throttle;
         this.loadMeter = loadMeter;
-        this.batchingLevel = batchingLevel;
+        this.batchingMeter = batchingMeter;
         this.hourListener = hourListener;
         this.stampClock = new StampClock(context);
     }
@@ -121,8 +121,8 @@ final class AppendPipeline {
 
     void finishRequest() {
         if (requestEventCount > 0) {
-            batchingLevel.recordEvents(requestEventCount, nowNanos);
-            context.writer().setMinCutInterval(batchingLevel.getIntervals().cutNanos());
+            batchingMeter.recordEvents(requestEventCount, nowNanos);
+            context.writer().setMinCutInterval(batchingMeter.getIntervals().cutNanos());
         }
     }
 }

@@ -25,7 +25,7 @@ import java.util.function.LongConsumer;
 public final class AppendService {
     private final ContainerContext context;
     private final AppendThrottle throttle;
-    private final BatchingLevel batchingLevel;
+    private final BatchingMeter batchingMeter;
     private final WriterAdmission admission;
     private final InputGate gate;
     private final AppendPipeline pipeline;
@@ -44,10 +44,10 @@ public final class AppendService {
         this.context = context;
         this.gate = new InputGate(context, steadyRates);
         this.throttle = new AppendThrottle(context, backlogMemory);
-        this.batchingLevel = new BatchingLevel(context.loop().getNanos());
+        this.batchingMeter = new BatchingMeter(context.loop().getNanos());
         this.admission =
                 new WriterAdmission(context.loop(), context.state().getWriters(), writerMemory, context.budget());
-        this.pipeline = new AppendPipeline(context, admission, throttle, loadMeter, batchingLevel, hourListener);
+        this.pipeline = new AppendPipeline(context, admission, throttle, loadMeter, batchingMeter, hourListener);
         this.nativeServices = new NativeRequest.Services(
                 context.state(),
                 pipeline,
@@ -72,14 +72,13 @@ public final class AppendService {
         throttle.setQuotaShares(shares);
     }
 
-    /** See {@link BatchingLevel}. */
-    public int getBatchingPercent() {
-        return batchingLevel.getPercent();
+    BatchingMeter getBatchingMeter() {
+        return batchingMeter;
     }
 
     /** Returns the least time between two pushes to a tail reader. */
     public long getPushIntervalNanos() {
-        return batchingLevel.getIntervals().pushNanos();
+        return batchingMeter.getIntervals().pushNanos();
     }
 
     /** A loop that the gate keeps below saturation counts as full, or the controller would never activate another. */
@@ -97,7 +96,7 @@ public final class AppendService {
 
     /** Resumes paused connections in round-robin order. */
     public void onCommitted() {
-        batchingLevel.recordCommit(context.writer().getCommitMeter().getTransitMicros());
+        batchingMeter.recordCommit(context.writer().getCommitMeter().getTransitMicros());
         gate.onCommitted();
     }
 

@@ -1,0 +1,64 @@
+package io.tierstream.store.append;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.protocol.runtime.BatchPolicy.Intervals;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BatchingMeterTest {
+    private final BatchingMeter meter = new BatchingMeter(0);
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "8, 0", "16, 35", "24, 70", "50, 70", "175, 85", "300, 100", "5000, 100"})
+    void lengthensTheIntervalsWithTheEventRate(int eventsPerMilli, int expectedPercent) {
+        recordOneSecond(eventsPerMilli, 1);
+
+        assertThat(meter.getIntervals()).isEqualTo(scaleIntervals(expectedPercent));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 350", "4, 700", "64, 2800"})
+    void lengthensTheRequestIntervalWithTheRootOfTheConnectionCount(int connectionCount, long expectedMicros) {
+        recordOneSecond(1000, connectionCount);
+
+        assertThat(meter.getIntervals().requestNanos()).isEqualTo(1000 * expectedMicros);
+    }
+
+    @Test
+    void returnsToZeroWithTheFirstEventAfterAnIdlePeriod() {
+        recordOneSecond(100, 1);
+
+        meter.recordEvents(1, TimeUnit.SECONDS.toNanos(3));
+
+        assertThat(meter.getIntervals()).isEqualTo(Intervals.NONE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40, 3000, 70", "40, 7000, 175", "16, 7000, 87", "5, 7000, 0"})
+    void lengthensTheIntervalsWithTheTransitTimeOnlyWhileBusy(int eventsPerMilli, int transitMicros, int expectedPercent) {
+        for (int index = 0; index < 1000; index++) {
+            meter.recordCommit(transitMicros);
+        }
+
+        recordOneSecond(eventsPerMilli, 1);
+
+        assertThat(meter.getIntervals()).isEqualTo(scaleIntervals(expectedPercent));
+    }
+
+    private static Intervals scaleIntervals(long percent) {
+        return new Intervals(3_500 * percent, 10_000 * percent, 30_000 * percent);
+    }
+
+    private void recordOneSecond(int eventsPerMilli, int connectionCount) {
+        int[] windowNumbers = new int[connectionCount];
+        for (int millis = 0; millis < 1000; millis++) {
+            for (int index = 0; index < connectionCount; index++) {
+                windowNumbers[index] = meter.recordRequest(windowNumbers[index]);
+            }
+            meter.recordEvents(eventsPerMilli, TimeUnit.MILLISECONDS.toNanos(millis));
+        }
+    }
+}
