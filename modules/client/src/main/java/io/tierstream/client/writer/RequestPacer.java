@@ -79,7 +79,8 @@ final class RequestPacer {
 
     private void runRound() {
         if (answeredSinceRound) {
-            intervalNanos = BatchPolicy.computeRoundNanos(TimeUnit.MICROSECONDS.toNanos(maxIntervalMicrosSinceRound), meanContainerCount, maxDelayNanos);
+            intervalNanos = BatchPolicy.computeRoundNanos(
+                    TimeUnit.MICROSECONDS.toNanos(maxIntervalMicrosSinceRound), meanContainerCount, maxDelayNanos);
         }
         loop.allowPollDelay(isPacing() ? Math.min(intervalNanos / POLLS_PER_ROUND, MAX_POLL_DELAY_NANOS) : 0);
         answeredSinceRound = false;

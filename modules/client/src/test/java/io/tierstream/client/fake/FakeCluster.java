@@ -25,7 +25,6 @@ import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.message.ReadMessage.FetchSlice;
 import io.tierstream.protocol.message.ReadMessage.SliceData;
 import io.tierstream.protocol.model.Address;
-import io.tierstream.protocol.model.AppendTimes;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;

@@ -7,7 +7,6 @@ import io.tierstream.client.fake.ClientFixture;
 import io.tierstream.client.fake.FakeCluster;
 import io.tierstream.client.fake.FakeSegment;
 import io.tierstream.client.fake.RecordingWriter;
-import io.tierstream.protocol.model.AppendTimes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
 import java.time.Duration;

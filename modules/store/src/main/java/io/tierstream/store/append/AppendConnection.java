@@ -236,7 +236,8 @@ public final class AppendConnection implements InputGate.Input {
                 result.batchCount,
                 result.refusals,
                 result.duplicates,
-                AppendTimes.convertToMicros(service.getBatchingMeter().getIntervals().requestNanos()),
+                AppendTimes.convertToMicros(
+                        service.getBatchingMeter().getIntervals().requestNanos()),
                 logWriter.getCommitMeter().computeTimes(result.arrivalNanos)));
     }
 

@@ -38,7 +38,8 @@ class BatchingMeterTest {
 
     @ParameterizedTest
     @CsvSource({"40, 3000, 70", "40, 7000, 175", "16, 7000, 87", "5, 7000, 0"})
-    void lengthensTheIntervalsWithTheTransitTimeOnlyWhileBusy(int eventsPerMilli, int transitMicros, int expectedPercent) {
+    void lengthensTheIntervalsWithTheTransitTimeOnlyWhileBusy(
+            int eventsPerMilli, int transitMicros, int expectedPercent) {
         for (int index = 0; index < 1000; index++) {
             meter.recordCommit(transitMicros);
         }
