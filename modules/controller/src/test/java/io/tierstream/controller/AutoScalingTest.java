@@ -97,7 +97,7 @@ class AutoScalingTest {
     @Test
     void spreadsAHighLoadOverAllContainers() {
         cluster.createStream("fleet");
-        setUniformLoad("region", 20_000, 900e6);
+        setUniformLoad("region", 20_000, 1300e6);
         runForSeconds(15);
 
         assertThat(getUsedContainerIds()).hasSameSizeAs(cluster.getView().containers());
@@ -244,6 +244,7 @@ class AutoScalingTest {
     void loadMovesToAddedStoreWithoutChangingBoundaries() {
         cluster.createStream("fleet");
         setUniformLoad("region", 5000, 120e6);
+        containers.cpuPercent = containerId -> (int) (containers.getLoad(containerId) / 500_000);
         runForSeconds(10);
         List<String> starts = getStarts(getLayout());
         cluster.startNode(4);
@@ -265,11 +266,11 @@ class AutoScalingTest {
         containers.commitLatencyNanos =
                 containerId -> cluster.getView().containers().get(containerId).nodeId() == 1 ? 500_000_000 : 5_000_000;
         runForSeconds(15);
-        assertThat(getLoadsByNode().get(1)).isLessThan(17e6);
+        assertThat(getLoadsByNode().getOrDefault(1, 0.0)).isLessThan(17e6);
 
         containers.commitLatencyNanos = _ -> 5_000_000;
         runForSeconds(200);
-        assertThat(getLoadsByNode().get(1)).isGreaterThan(18e6);
+        assertThat(getLoadsByNode().getOrDefault(1, 0.0)).isGreaterThan(18e6);
     }
 
     @Test
@@ -287,7 +288,7 @@ class AutoScalingTest {
         };
         runForSeconds(15);
 
-        assertThat(getLoadsByNode().get(1)).isLessThan(17e6);
+        assertThat(getLoadsByNode().getOrDefault(1, 0.0)).isLessThan(17e6);
     }
 
     private Map<Integer, Double> getLoadsByNode() {

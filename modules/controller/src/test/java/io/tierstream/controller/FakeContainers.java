@@ -52,6 +52,7 @@ import java.util.function.Predicate;
 /** The durable state of all containers. It asserts the order of the scaling steps, and reports a configurable load. */
 final class FakeContainers {
     private static final int EVENT_BYTES = 1024;
+    private static final double LOAD_PER_CPU_PERCENT = 3_500_000;
 
     final Map<Long, FakeSegment> segments = new TreeMap<>();
     final Map<Integer, Long> ownerEpochs = new TreeMap<>();
@@ -61,7 +62,7 @@ final class FakeContainers {
     final NavigableMap<Bytes, Double> keyLoads = new TreeMap<>();
 
     IntToLongFunction commitLatencyNanos = _ -> 0;
-    IntUnaryOperator cpuPercent = _ -> 0;
+    IntUnaryOperator cpuPercent = containerId -> (int) Math.min(100, getLoad(containerId) / LOAD_PER_CPU_PERCENT);
     boolean acceptsSplits = true;
     boolean throttled;
     SegmentMessage.SplitEstimate splitEstimate = new SegmentMessage.SplitEstimate(0, 0, 0, 0, CheckpointSpace.UNKNOWN);
@@ -131,6 +132,13 @@ final class FakeContainers {
     double getLoad(SegmentInfo segment) {
         return getKeyLoads(segment.range()).values().stream()
                 .mapToDouble(load -> load)
+                .sum();
+    }
+
+    double getLoad(int containerId) {
+        return getSegments(Status.ACTIVE).stream()
+                .filter(segment -> segment.info.containerId() == containerId)
+                .mapToDouble(segment -> getLoad(segment.info))
                 .sum();
     }
 

@@ -31,7 +31,7 @@ public record ControllerConfig(
      * @param mergeDelay how long neighbouring segments must be cold before they are merged
      */
     public record Scaling(boolean enabled, Duration pollInterval, Duration mergeDelay) {
-        public static final Scaling DEFAULT = new Scaling(true, Duration.ofMillis(750), Duration.ofSeconds(30));
+        public static final Scaling DEFAULT = new Scaling(true, Duration.ofMillis(250), Duration.ofSeconds(30));
 
         public Scaling {
             checkPositive("pollInterval", pollInterval);

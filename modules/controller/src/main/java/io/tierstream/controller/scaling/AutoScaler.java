@@ -14,7 +14,6 @@ import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.rpc.ContainerClient;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -27,9 +26,13 @@ public final class AutoScaler {
     /** A surge overloads hundreds of segments in one report, whose activations would otherwise occupy the containers at once. */
     private static final long NANOS_PER_SUCCESSOR = 500_000;
 
+    /** A round is planned this part of the poll interval after its polls. A later report counts in the next round. */
+    private static final int REPORT_WAIT_DIVISOR = 8;
+
     private final EventLoop loop;
     private final ControllerConfig.Scaling config;
     private final MetadataState state;
+    private final Placement placement;
     private final ContainerClient containers;
     private final SplitRefusalMonitor refusals;
     private final ScalingPolicy policy;
@@ -51,10 +54,11 @@ public final class AutoScaler {
         this.loop = loop;
         this.config = config;
         this.state = state;
+        this.placement = placement;
         this.containers = containers;
         this.refusals = new SplitRefusalMonitor(
                 loop, state.getStreams(), config.pollInterval().toNanos());
-        this.policy = new ScalingPolicy(config, state, placement, refusals, loop.getNanos());
+        this.policy = new ScalingPolicy(config, state.getStreams(), placement, refusals, loop.getNanos());
         this.submitter = submitter;
         this.spaceListener = spaceListener;
         this.nextSubmissionNanos = loop.getNanos();
@@ -79,12 +83,12 @@ public final class AutoScaler {
         if (config.enabled()) {
             refusals.updateProblem();
         }
-        submitEpochs(policy.planMergesAndMoves(loop.getNanos()));
         for (Ownership container : state.getView().containers()) {
             if (pollingContainerIds.add(container.containerId())) {
                 pollContainer(container.containerId());
             }
         }
+        loop.schedule(config.pollInterval().toNanos() / REPORT_WAIT_DIVISOR, this::submitPlans);
         loop.schedule(config.pollInterval().toNanos(), this::runRound);
     }
 
@@ -92,13 +96,13 @@ public final class AutoScaler {
         containers.sendRequest(
                 containerId,
                 new GetLoad(quotas.computeShares(containerId)),
-                config.pollInterval().toNanos() * 2,
+                LoadTracker.MAX_REPORT_AGE_NANOS,
                 result -> {
                     pollingContainerIds.remove(containerId);
                     if (!closed && result instanceof LoadReport report) {
                         quotas.recordReport(containerId, report);
                         spaceListener.accept(containerId, report.checkpointSpace());
-                        submitEpochs(policy.planSplits(containerId, report, loop.getNanos()));
+                        policy.recordReport(containerId, report, loop.getNanos());
                     }
                 });
     }
@@ -108,9 +112,14 @@ public final class AutoScaler {
         return stream == null ? 0 : stream.getInfo().config().quotaBytesPerSecond();
     }
 
-    private void submitEpochs(List<StartEpoch> epochs) {
+    private void submitPlans() {
+        if (closed) {
+            return;
+        }
         if (config.enabled()) {
-            epochs.forEach(this::submitInTurn);
+            policy.planRound(loop.getNanos()).forEach(this::submitInTurn);
+        } else {
+            placement.startRound();
         }
     }
 

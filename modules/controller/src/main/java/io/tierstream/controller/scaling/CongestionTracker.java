@@ -15,7 +15,7 @@ import java.util.function.IntToDoubleFunction;
 final class CongestionTracker {
     private static final long MIN_CONGESTED_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final int CONGESTED_MEDIAN_MULTIPLE = 3;
-    private static final int REQUIRED_ROUNDS = 3;
+    private static final int REQUIRED_ROUNDS = 4;
     private static final double DECREASE_PER_ROUND = 0.9;
     private static final double INCREASE_PER_ROUND = 0.001;
     private static final double MIN_CAPACITY_FACTOR = 0.2;
@@ -80,7 +80,4 @@ final class CongestionTracker {
         return state == null ? 1 : state.capacityFactor;
     }
 
-    boolean hasCongestedStore() {
-        return statesByNode.values().stream().anyMatch(state -> state.congestedRoundCount >= REQUIRED_ROUNDS);
-    }
 }

@@ -1,124 +1,269 @@
 package io.tierstream.controller.scaling;
 
-import java.util.ArrayList;
+import io.tierstream.controller.scaling.ContainerLoad.Use;
+import io.tierstream.controller.scaling.Placement.Store;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.IntToDoubleFunction;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Selects the containers of one store that receive load. Every writer sends each loaded container its own requests, so the
- * fewest that have headroom cost the least CPU (see {@code journal/container-packing.md}). Not thread-safe.
+ * Selects the containers of the cluster that receive load. Every writer sends each loaded container its own requests, so the
+ * fewest that commit in time cost the least CPU. It adds containers within a second and removes them cautiously; see
+ * {@code journal/container-packing.md}. Not thread-safe.
  */
 final class ContainerPacker {
-    /** A container is full at this load, in cost bytes per second. */
-    private static final double MAX_LOAD = 300_000_000;
+    private static final Logger LOG = LoggerFactory.getLogger(ContainerPacker.class);
 
-    /** A container is also full at this many segments, since containers recover in parallel after a failure. */
-    private static final double MAX_SEGMENT_COUNT = 500;
+    /** A container is full at this many segments, since containers recover in parallel after a failure. */
+    static final int MAX_SEGMENT_COUNT = 500;
+
+    /** A loop is full at this use of a core. */
+    static final int MAX_CPU_PERCENT = 80;
+
+    /** From this use of a core, a loop may be the cause of late commits. */
+    static final int BUSY_CPU_PERCENT = 50;
+
+    /** The use of a core at which a change of the container count aims. */
+    private static final int PREFERRED_CPU_PERCENT = 65;
+
+    /** Beyond this mean time from arrival to commit, appends miss a p99 of 20 ms. */
+    private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(7);
+
+    private static final long PREFERRED_DELAY_NANOS = MAX_DELAY_NANOS * 3 / 4;
+
+    /** A failure then stalls only a part of the keys, and the stores that take over run compiled code. */
+    private static final int MIN_STORE_COUNT = 3;
+
+    /** A container with less than this load, in cost bytes per second, and this use of a core is neither spread nor emptied. */
+    private static final double MIN_LOAD = 2_000_000;
+
+    private static final int MIN_CPU_PERCENT = 10;
+
+    /** A growing load is extrapolated by about this time, which covers its detection and the moves. */
+    private static final double FORECAST_NANOS = 1e9;
+
+    private static final double MAX_FORECAST_FACTOR = 1.5;
+    private static final double MAX_EFFICIENCY_RATIO = 2;
+
+    /** One round can be a pause of the collector or the disk. */
+    private static final int BUSY_ROUNDS = 2;
+
+    private static final int LATE_ROUNDS = 3;
+
+    /** The time with spare capacity before containers are emptied. It doubles whenever that has proved wrong. */
+    private static final long MIN_SHRINK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long MAX_SHRINK_DELAY_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+    /** A growth within this time after a shrink shows that the shrink was wrong. */
+    private static final long SHRINK_TRIAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private static final double MIN_EXCHANGE_GAIN = 1.25;
+
+    private final long pollIntervalNanos;
+    private double averageLoad;
+    private int busyRoundCount;
+    private int lateRoundCount;
+    private long sparseNanos;
+    private long shrinkDelayNanos = MIN_SHRINK_DELAY_NANOS;
+    private long nanosSinceShrink = MAX_SHRINK_DELAY_NANOS;
+
+    ContainerPacker(long pollIntervalNanos) {
+        this.pollIntervalNanos = pollIntervalNanos;
+    }
+
+    /** Adapts the active containers of {@code stores}, which is not empty, and returns whether it has activated one. */
+    boolean runRound(List<Store> stores) {
+        for (Store store : stores) {
+            store.readyContainers().forEach(ContainerPacker::updateUse);
+        }
+        List<ContainerLoad> active = listActive(stores);
+        updateEfficiencies(active);
+        int count = computeCount(stores, active);
+        for (Store store : stores) {
+            if (store.weight() == 0) {
+                store.containers().forEach(container -> container.use = Use.DRAINING);
+            }
+        }
+        int activeCount = listActive(stores).size();
+        for (; activeCount > count; activeCount--) {
+            drainContainer(findFullestStore(stores));
+        }
+        boolean activated = false;
+        for (List<Store> targets = listTargets(stores); !targets.isEmpty(); targets = listTargets(stores)) {
+            Store target = Collections.min(targets, Comparator.comparingDouble(store -> computeFill(store, 1)));
+            Store source = findFullestStore(stores);
+            if (activeCount < count) {
+                activeCount++;
+            } else if (computeFill(target, 1) * MIN_EXCHANGE_GAIN < computeFill(source, 0)) {
+                drainContainer(source);
+            } else {
+                break;
+            }
+            activateContainer(target);
+            activated = true;
+        }
+        return activated;
+    }
+
+    /** Load also arrives without a decision: in new streams, in idle segments, and under an earlier leader. */
+    private static void updateUse(ContainerLoad container) {
+        if (container.getLoadedSegments().isEmpty()) {
+            container.use = container.use == Use.DRAINING ? Use.SPARE : container.use;
+        } else if (container.use == Use.SPARE
+                && container.storeWeight > 0
+                && (container.getLoad() >= MIN_LOAD || container.averageCpuPercent >= MIN_CPU_PERCENT)) {
+            container.use = Use.ACTIVE;
+        }
+    }
+
+    /** Streams differ in their cost for each byte, and machines in their speed. That matters only once a loop is busy. */
+    private static void updateEfficiencies(List<ContainerLoad> active) {
+        List<ContainerLoad> measured = active.stream()
+                .filter(container -> container.averageCpuPercent >= BUSY_CPU_PERCENT / 2.0)
+                .toList();
+        double loadPerPercent = computeSum(measured, container -> container.averageAcceptedLoad)
+                / computeSum(measured, container -> container.averageCpuPercent);
+        if (loadPerPercent > 0
+                && measured.stream().anyMatch(container -> container.averageCpuPercent >= BUSY_CPU_PERCENT)) {
+            for (ContainerLoad container : measured) {
+                container.relativeEfficiency = Math.clamp(
+                        container.averageAcceptedLoad / container.averageCpuPercent / loadPerPercent,
+                        1 / MAX_EFFICIENCY_RATIO,
+                        MAX_EFFICIENCY_RATIO);
+            }
+        }
+    }
+
+    /** Returns the number of containers that the load needs. */
+    private int computeCount(List<Store> stores, List<ContainerLoad> active) {
+        int count = active.size();
+        int minCount = Math.max(
+                (int) Math.min(MIN_STORE_COUNT, stores.stream().filter(store -> store.weight() > 0).count()),
+                Math.ceilDiv((int) computeSum(active, ContainerLoad::getSegmentCount), MAX_SEGMENT_COUNT));
+        if (count == 0) {
+            return 0;
+        }
+        double load = computeSum(active, ContainerLoad::getLoad);
+        averageLoad += (load - averageLoad) * SegmentHistory.computeWeight(pollIntervalNanos, FORECAST_NANOS);
+        double cpuPercent = computeSum(active, container -> container.cpuPercent);
+        double forecastCpuPercent =
+                cpuPercent * (load > averageLoad ? Math.min(load / averageLoad, MAX_FORECAST_FACTOR) : 1);
+        long delayNanos = findMedianDelayNanos(active);
+        busyRoundCount = forecastCpuPercent > MAX_CPU_PERCENT * count ? busyRoundCount + 1 : 0;
+        lateRoundCount = delayNanos > MAX_DELAY_NANOS && load > MIN_LOAD * count ? lateRoundCount + 1 : 0;
+        int cpuCount = (int) Math.ceil(forecastCpuPercent / PREFERRED_CPU_PERCENT);
+        int grownCount = Math.max(
+                busyRoundCount >= BUSY_ROUNDS ? cpuCount : count,
+                lateRoundCount >= LATE_ROUNDS ? count + countReliefContainers(stores, count, cpuPercent) : count);
+        int shrunkCount = Math.max(
+                Math.max(Math.max(minCount, cpuCount), Math.ceilDiv(count, 2)),
+                load > MIN_LOAD * count ? (int) Math.ceil((double) count * delayNanos / PREFERRED_DELAY_NANOS) : 0);
+        sparseNanos = shrunkCount < count ? sparseNanos + pollIntervalNanos : 0;
+        nanosSinceShrink += pollIntervalNanos;
+        int nextCount = count;
+        if (grownCount > count && !listTargets(stores).isEmpty()) {
+            nextCount = grownCount;
+            busyRoundCount = 0;
+            lateRoundCount = 0;
+            if (nanosSinceShrink < SHRINK_TRIAL_NANOS) {
+                shrinkDelayNanos = Math.min(2 * shrinkDelayNanos, MAX_SHRINK_DELAY_NANOS);
+                nanosSinceShrink = SHRINK_TRIAL_NANOS;
+            } else if (nanosSinceShrink > 2 * MAX_SHRINK_DELAY_NANOS) {
+                shrinkDelayNanos = MIN_SHRINK_DELAY_NANOS;
+            }
+        } else if (sparseNanos >= shrinkDelayNanos) {
+            nextCount = shrunkCount;
+            sparseNanos = 0;
+            nanosSinceShrink = 0;
+        }
+        if (nextCount != count) {
+            LOG.info(
+                    "The load needs {} containers instead of {}: loadMegabytesPerSecond={} meanCpuPercent={} medianDelayMicros={}",
+                    nextCount,
+                    count,
+                    Math.round(load / 1e6),
+                    Math.round(cpuPercent / count),
+                    TimeUnit.NANOSECONDS.toMicros(delayNanos));
+        }
+        LOG.debug("Active containers: {}", active);
+        return Math.max(minCount, nextCount);
+    }
 
     /**
-     * Small requests, TLS or a slow machine fill a loop at a lower load. A loop at 70% is not yet full: its batches grow with the
-     * load, and two loops would each use nearly as much.
+     * Returns how many containers to add against late commits, whose cause and whose offered load are unknown. Another store
+     * relieves the network, the disk and the journal; another loop of every store helps only if the loops are busy.
      */
-    private static final int MAX_CPU_PERCENT = 85;
-
-    /** More than a burst, or the compilation of new code, lasts. */
-    private static final int GROWTH_ROUNDS = 3;
-
-    private static final int SHRINK_ROUNDS = 40;
-
-    /** One container is emptied only if the others then stay below this part of each limit. */
-    private static final double SHRINK_FRACTION = 0.8;
-
-    private final IntToDoubleFunction loads;
-    private final IntToDoubleFunction segmentCounts;
-    private final Map<Integer, Integer> cpuPercents = new HashMap<>();
-
-    /** The first {@link #activeCount} are active. */
-    private List<Integer> containerIds = List.of();
-
-    private int activeCount;
-    private int busyRoundCount;
-    private int sparseRoundCount;
-
-    ContainerPacker(IntToDoubleFunction loads, IntToDoubleFunction segmentCounts) {
-        this.loads = loads;
-        this.segmentCounts = segmentCounts;
-    }
-
-    /** Sets the ready containers that the store owns. After a change, all that have segments are active. */
-    void setContainers(List<Integer> ownedIds) {
-        if (ownedIds.size() != containerIds.size() || !containerIds.containsAll(ownedIds)) {
-            containerIds = new ArrayList<>(ownedIds);
-            containerIds.sort(Comparator.comparingDouble(id -> -segmentCounts.applyAsDouble(id)));
-            activeCount = Math.max(1, (int) ownedIds.stream()
-                    .filter(id -> segmentCounts.applyAsDouble(id) > 0)
-                    .count());
-            cpuPercents.clear();
-            sparseRoundCount = 0;
+    private static int countReliefContainers(List<Store> stores, int count, double cpuPercent) {
+        int maxActiveCount = stores.stream().mapToInt(Store::countActive).max().orElseThrow();
+        List<Store> targets = listTargets(stores);
+        int unevenCount = (int) targets.stream()
+                .filter(store -> store.countActive() < maxActiveCount)
+                .count();
+        if (unevenCount > 0) {
+            return Math.min(count, unevenCount);
         }
+        return cpuPercent >= BUSY_CPU_PERCENT * count ? targets.size() : 0;
     }
 
-    List<Integer> getActiveIds() {
-        return containerIds.subList(0, activeCount);
+    /** The median leaves a single slow store to its weight. A throttled container is late, however quickly it commits. */
+    private static long findMedianDelayNanos(List<ContainerLoad> active) {
+        return active.stream()
+                .mapToLong(container -> Math.max(container.delayNanos, container.throttled ? 2 * MAX_DELAY_NANOS : 0))
+                .sorted()
+                .toArray()[active.size() / 2];
     }
 
-    List<Integer> getInactiveIds() {
-        return containerIds.subList(activeCount, containerIds.size());
+    private static List<ContainerLoad> listActive(List<Store> stores) {
+        return stores.stream()
+                .flatMap(store -> store.containers().stream())
+                .filter(container -> container.use == Use.ACTIVE)
+                .toList();
     }
 
-    void recordCpu(int containerId, int cpuPercent) {
-        cpuPercents.put(containerId, cpuPercent);
+    /** Returns the stores with a container that can be activated. */
+    private static List<Store> listTargets(List<Store> stores) {
+        return stores.stream()
+                .filter(store -> store.weight() > 0
+                        && store.countActive() < store.loopCount()
+                        && store.readyContainers().stream().anyMatch(container -> container.use != Use.ACTIVE))
+                .toList();
     }
 
-    /** Returns whether an active container is nearly full, so that uneven load among them matters. */
-    boolean isNearlyFull() {
-        return getActiveIds().stream()
-                .anyMatch(id -> Math.max(getFill(id), cpuPercents.getOrDefault(id, 0) / (double) MAX_CPU_PERCENT)
-                        > SHRINK_FRACTION);
+    /** Among equals, returns the store with the least load, which is the cheapest to move. */
+    private static Store findFullestStore(List<Store> stores) {
+        return Collections.max(
+                stores.reversed(),
+                Comparator.<Store>comparingDouble(store -> computeFill(store, 0))
+                        .thenComparingDouble(store -> -store.getLoad()));
     }
 
-    /** Returns the container for another segment, and activates one if the active ones are full. */
-    int selectContainer() {
-        growToFit();
-        return getActiveIds().stream()
-                .min(Comparator.<Integer>comparingDouble(loads::applyAsDouble))
+    private static double computeFill(Store store, int addedCount) {
+        return store.weight() == 0 ? 0 : (store.countActive() + addedCount) / store.weight();
+    }
+
+    private static void activateContainer(Store store) {
+        ContainerLoad container = store.readyContainers().stream()
+                .filter(candidate -> candidate.use != Use.ACTIVE)
+                .max(Comparator.comparingDouble(ContainerLoad::getLoad))
                 .orElseThrow();
+        container.use = Use.ACTIVE;
+        container.relativeEfficiency = 1;
     }
 
-    /** Activates or deactivates a container if its load has called for that long enough. Called once per poll interval. */
-    void runRound() {
-        growToFit();
-        double cpuFill = getActiveIds().stream()
-                        .mapToInt(id -> cpuPercents.getOrDefault(id, 0))
-                        .sum()
-                / (double) MAX_CPU_PERCENT;
-        busyRoundCount = cpuFill > activeCount ? busyRoundCount + 1 : 0;
-        boolean sparse = Math.max(cpuFill, getTotalFill()) < SHRINK_FRACTION * (activeCount - 1);
-        sparseRoundCount = sparse ? sparseRoundCount + 1 : 0;
-        if (busyRoundCount >= GROWTH_ROUNDS && activeCount < containerIds.size()) {
-            activeCount++;
-            busyRoundCount = 0;
-        } else if (sparseRoundCount >= SHRINK_ROUNDS) {
-            getActiveIds().sort(Comparator.comparingDouble(id -> -loads.applyAsDouble(id)));
-            activeCount--;
-            sparseRoundCount = 0;
-        }
+    private static void drainContainer(Store store) {
+        ContainerLoad container = store.containers().stream()
+                .filter(candidate -> candidate.use == Use.ACTIVE)
+                .min(Comparator.comparingDouble(ContainerLoad::getLoad))
+                .orElseThrow();
+        container.use = Use.DRAINING;
     }
 
-    private void growToFit() {
-        activeCount = Math.clamp((long) Math.ceil(getTotalFill()), activeCount, containerIds.size());
-    }
-
-    private double getTotalFill() {
-        return containerIds.stream().mapToDouble(this::getFill).sum();
-    }
-
-    private double getFill(int containerId) {
-        return Math.max(
-                loads.applyAsDouble(containerId) / MAX_LOAD,
-                segmentCounts.applyAsDouble(containerId) / MAX_SEGMENT_COUNT);
+    private static double computeSum(List<ContainerLoad> containers, ToDoubleFunction<ContainerLoad> figure) {
+        return containers.stream().mapToDouble(figure).sum();
     }
 }

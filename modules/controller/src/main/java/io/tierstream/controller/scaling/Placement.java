@@ -1,10 +1,10 @@
 package io.tierstream.controller.scaling;
 
+import io.tierstream.controller.scaling.ContainerLoad.Use;
+import io.tierstream.controller.scaling.SplitPlanner.Part;
 import io.tierstream.controller.state.Command.NewSegment;
 import io.tierstream.controller.state.MetadataState;
-import io.tierstream.protocol.message.SegmentMessage.LoadReport;
 import io.tierstream.protocol.model.Bytes;
-import io.tierstream.protocol.model.CheckpointSpace;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
@@ -15,9 +15,11 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -26,72 +28,90 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Chooses containers for new segments: the least loaded store for its capacity, then its least loaded
- * {@linkplain ContainerPacker active} container. Only ready containers are chosen, since the requests for a segment's keys
- * wait for its container, whose recovery has no time limit. Load that was assigned since a container's last report is
- * counted too. Loads are in cost bytes per second. Not thread-safe.
+ * Chooses containers for new segments, and keeps neighbouring key ranges together, so that a client with a narrow range of keys
+ * needs few containers. Only ready containers are chosen, since the requests for a segment's keys wait for its container, whose
+ * recovery has no time limit. Loads are in cost bytes per second. Not thread-safe.
  */
 public final class Placement {
-    /** The load that each segment counts for even when idle, so that idle segments are spread as well. */
-    private static final double SEGMENT_BASE_LOAD = 1000;
+    /** Utilizations within this ratio are not worth a pause of any key, or a break in a run of neighbouring segments. */
+    static final double MAX_IMBALANCE_RATIO = 1.25;
+
+    static final Comparator<ContainerLoad> BY_UTILIZATION = Comparator.comparingDouble(ContainerLoad::getUtilization);
 
     private final MetadataState state;
     private final Predicate<Ownership> isReady;
-    private final Map<Integer, Double> loadsByContainer = new HashMap<>();
-    private final Map<Integer, ContainerPacker> packersByNode = new HashMap<>();
-
-    /** The segments that were placed since each container's last report, which the metadata may not have yet. */
-    private final Map<Integer, Integer> placedCounts = new HashMap<>();
-
-    /** The load that was assigned or removed in this poll interval, which its reports are too early to show. */
-    private final Map<Integer, Double> roundChanges = new HashMap<>();
-
-    /** The containers whose last report had no journal space for more segments. */
-    private final Set<Integer> fullContainerIds = new HashSet<>();
-
     private final CongestionTracker congestion = new CongestionTracker();
+    private final List<ContainerLoad> containers = new ArrayList<>();
     private List<Store> stores = List.of();
     private long storesViewVersion;
 
     /** The containers that {@link #stores} excludes until they are ready, which changes no view version. */
     private List<Ownership> unreadyContainers = List.of();
 
-    /** A store that is up, and owns at least one ready container. {@code packer} has only the ready ones. */
-    record Store(double capacity, List<Integer> containerIds, ContainerPacker packer) {}
+    /** A store that is up, and owns at least one ready container. At least one has a positive {@code weight}. */
+    record Store(double weight, int loopCount, List<ContainerLoad> containers, List<ContainerLoad> readyContainers) {
+        int countActive() {
+            int count = 0;
+            for (ContainerLoad container : containers) {
+                count += container.use == Use.ACTIVE ? 1 : 0;
+            }
+            return count;
+        }
+
+        double getLoad() {
+            double load = 0;
+            for (ContainerLoad container : containers) {
+                load += container.getLoad();
+            }
+            return load;
+        }
+
+        private double getUtilization() {
+            return getLoad() / (weight * loopCount);
+        }
+
+        /** A throttled store accepts less than it is offered, so its load says nothing about its spare capacity. */
+        private boolean acceptsSegments() {
+            return containers.stream().noneMatch(container -> container.full || container.throttled);
+        }
+    }
 
     private record Candidate(int storeIndex, double utilization) {}
 
-    /** {@code isReady} tests whether the owner has recovered the container in the given epoch. */
+    /**
+     * @param isReady tests whether the owner has recovered the container in the given epoch
+     */
     public Placement(MetadataState state, Predicate<Ownership> isReady) {
         this.state = state;
         this.isReady = isReady;
     }
 
     /**
-     * Places one segment at each of {@code starts}, and adds {@code segmentLoad} to the chosen container each time. A store
-     * whose journal has no space for more segments is chosen only if all are alike.
+     * Places the segments that a user has asked for, one at each of {@code starts}. Their load is unknown, so they are spread over
+     * the stores as if each had {@code segmentLoad}.
      *
      * @throws TierstreamException of code {@code UNAVAILABLE} when no store is up and has a ready container
      */
     public List<NewSegment> placeSegments(Collection<Bytes> starts, double segmentLoad) {
-        if (getStores().isEmpty()) {
-            throw new TierstreamException(
-                    ErrorCode.UNAVAILABLE, "no node with the store role is up and has a ready container");
-        }
+        List<Store> targets = listTargetStores();
         var candidates = new PriorityQueue<>(
                 Comparator.comparingDouble(Candidate::utilization).thenComparingInt(Candidate::storeIndex));
-        boolean allFull = stores.stream().allMatch(this::isFull);
-        for (int index = 0; index < stores.size(); index++) {
-            if (allFull || !isFull(stores.get(index))) {
-                candidates.add(new Candidate(index, getUtilization(stores.get(index))));
-            }
+        for (int index = 0; index < targets.size(); index++) {
+            candidates.add(new Candidate(index, targets.get(index).getUtilization()));
+        }
+        Map<Integer, Integer> countsByContainer = new LinkedHashMap<>();
+        for (int count = 0; count < starts.size(); count++) {
+            int index = candidates.remove().storeIndex;
+            countsByContainer.merge(assignLoad(targets.get(index), segmentLoad), 1, Integer::sum);
+            candidates.add(new Candidate(index, targets.get(index).getUtilization()));
         }
         List<NewSegment> segments = new ArrayList<>();
-        for (Bytes start : starts) {
-            int index = candidates.remove().storeIndex;
-            segments.add(new NewSegment(start, assignLoad(stores.get(index), segmentLoad)));
-            candidates.add(new Candidate(index, getUtilization(stores.get(index))));
-        }
+        Iterator<Bytes> nextStarts = starts.iterator();
+        countsByContainer.forEach((containerId, count) -> {
+            for (int index = 0; index < count; index++) {
+                segments.add(new NewSegment(nextStarts.next(), containerId));
+            }
+        });
         return segments;
     }
 
@@ -99,53 +119,69 @@ public final class Placement {
     NewSegment placeSuccessor(SegmentInfo parent, double segmentLoad) {
         Bytes start = parent.range().start();
         return getStores().stream()
-                .filter(store -> !store.containerIds.contains(parent.containerId()))
-                .min(Comparator.comparingDouble(this::getUtilization))
+                .filter(store -> store.weight > 0 && !store.containers.contains(getContainer(parent.containerId())))
+                .min(Comparator.comparingDouble(Store::getUtilization))
                 .map(store -> new NewSegment(start, assignLoad(store, segmentLoad)))
                 .orElseGet(() -> placeSegments(List.of(start), segmentLoad).getFirst());
     }
 
-    /** Adds {@code load} to a container of {@code store}, and returns that container. */
-    int assignLoad(Store store, double load) {
-        int containerId = store.packer.selectContainer();
-        placedCounts.merge(containerId, 1, Integer::sum);
-        addLoad(containerId, Math.max(load, SEGMENT_BASE_LOAD));
-        return containerId;
+    /**
+     * Places {@code parts}, which divide {@code load}, after their parents' removal from the plan. They stay in {@code origin}
+     * unless that overloads it, and otherwise fill it and then one container of {@code targets} after the other.
+     */
+    static List<NewSegment> placeParts(
+            List<ContainerLoad> targets, ContainerLoad origin, List<Part> parts, double load) {
+        double meanUtilization = computeMeanUtilization(targets, load);
+        ContainerLoad container = targets.contains(origin) ? origin : Collections.min(targets, BY_UTILIZATION);
+        boolean fits = container.getLoad() + load <= container.getCapacity() * meanUtilization * MAX_IMBALANCE_RATIO;
+        List<NewSegment> segments = new ArrayList<>();
+        for (Part part : parts) {
+            double partLoad = part.share() * load;
+            if (!fits && container.getLoad() + partLoad / 2 > container.getCapacity() * meanUtilization) {
+                container = Collections.min(targets, BY_UTILIZATION);
+            }
+            container.planAddition(partLoad);
+            segments.add(new NewSegment(part.start(), container.containerId));
+        }
+        return segments;
     }
 
-    void recordReport(int containerId, double load, LoadReport report) {
-        loadsByContainer.put(containerId, load + roundChanges.getOrDefault(containerId, 0.0));
-        placedCounts.remove(containerId);
-        if (report.checkpointSpace()
-                .describeExcess(1, CheckpointSpace.MAX_PERCENT)
-                .isEmpty()) {
-            fullContainerIds.remove(containerId);
-        } else {
-            fullContainerIds.add(containerId);
+    /** Returns the utilization that {@code containers} would have if they shared their load and {@code addedLoad} evenly. */
+    static double computeMeanUtilization(List<ContainerLoad> containers, double addedLoad) {
+        double load = addedLoad;
+        double capacity = 0;
+        for (ContainerLoad container : containers) {
+            load += container.getLoad();
+            capacity += container.getCapacity();
         }
-        congestion.recordLatency(containerId, report.commitLatencyNanos());
-        ContainerPacker packer =
-                packersByNode.get(state.getView().containers().get(containerId).nodeId());
-        if (packer != null) {
-            packer.recordCpu(containerId, report.cpuPercent());
-        }
+        return load / capacity;
     }
 
-    /** Adapts the capacities of the stores to their congestion, and their active containers to their load. Called once per poll interval. */
-    void updateCapacities() {
-        roundChanges.clear();
-        congestion.updateFactors(state.getView(), this::getLoad);
+    /** Returns the containers that may receive the load of splits, merges and moves. It is not empty while any store is up. */
+    List<ContainerLoad> listTargetContainers() {
+        List<Store> targets = listTargetStores();
+        List<ContainerLoad> active = targets.stream()
+                .flatMap(store -> store.readyContainers.stream())
+                .filter(container -> container.use == Use.ACTIVE)
+                .toList();
+        return active.isEmpty()
+                ? targets.stream().map(Placement::selectContainer).toList()
+                : active;
+    }
+
+    ContainerLoad getContainer(int containerId) {
+        while (containers.size() <= containerId) {
+            containers.add(new ContainerLoad(containers.size(), state.getStreams()));
+        }
+        return containers.get(containerId);
+    }
+
+    /** Forgets the previous round's plans, and takes the present weights of the stores. */
+    void startRound() {
+        containers.forEach(ContainerLoad::clearPlans);
+        containers.forEach(container -> congestion.recordLatency(container.containerId, container.delayNanos));
+        congestion.updateFactors(state.getView(), id -> getContainer(id).getLoad());
         rebuildStores();
-        stores.forEach(store -> store.packer.runRound());
-    }
-
-    boolean hasCongestedStore() {
-        return congestion.hasCongestedStore();
-    }
-
-    void addLoad(int containerId, double load) {
-        loadsByContainer.merge(containerId, load, Double::sum);
-        roundChanges.merge(containerId, load, Double::sum);
     }
 
     List<Store> getStores() {
@@ -156,51 +192,68 @@ public final class Placement {
         return stores;
     }
 
+    /** A store that is throttled, or whose journal has no space for more segments, is a target only if all are alike. */
+    private List<Store> listTargetStores() {
+        List<Store> usable = getStores().stream().filter(store -> store.weight > 0).toList();
+        if (usable.isEmpty()) {
+            throw new TierstreamException(
+                    ErrorCode.UNAVAILABLE, "no node with the store role is up and has a ready container");
+        }
+        List<Store> accepting = usable.stream().filter(Store::acceptsSegments).toList();
+        return accepting.isEmpty() ? usable : accepting;
+    }
+
+    /** Adds {@code load} to a container of {@code store}, and returns that container's id. */
+    private static int assignLoad(Store store, double load) {
+        ContainerLoad container = selectContainer(store);
+        container.planAddition(load);
+        return container.containerId;
+    }
+
+    /** Uses as few containers of {@code store} as its segments need, and the least loaded of them. */
+    private static ContainerLoad selectContainer(Store store) {
+        int segmentCount = 0;
+        for (ContainerLoad container : store.readyContainers) {
+            segmentCount += container.getSegmentCount();
+        }
+        List<ContainerLoad> preferred = new ArrayList<>(store.readyContainers);
+        preferred.sort(Comparator.<ContainerLoad, Boolean>comparing(container -> container.use != Use.ACTIVE)
+                .thenComparingInt(container -> -container.getSegmentCount()));
+        int usedCount = Math.max(store.countActive(), segmentCount / ContainerPacker.MAX_SEGMENT_COUNT + 1);
+        return Collections.min(
+                preferred.subList(0, Math.min(usedCount, preferred.size())),
+                Comparator.comparingDouble(ContainerLoad::getLoad));
+    }
+
     private void rebuildStores() {
         ClusterView view = state.getView();
-        Map<Integer, List<Integer>> containersByNode = view.containers().stream()
-                .collect(Collectors.groupingBy(
-                        Ownership::nodeId, Collectors.mapping(Ownership::containerId, Collectors.toList())));
         unreadyContainers = view.containers().stream().filter(isReady.negate()).toList();
         Set<Integer> unreadyIds =
                 unreadyContainers.stream().map(Ownership::containerId).collect(Collectors.toSet());
+        Map<Integer, List<ContainerLoad>> containersByNode = new HashMap<>();
+        for (Ownership ownership : view.containers()) {
+            containersByNode
+                    .computeIfAbsent(ownership.nodeId(), _ -> new ArrayList<>())
+                    .add(getContainer(ownership.containerId()));
+        }
         stores = new ArrayList<>();
         for (Member member : view.members()) {
-            List<Integer> containerIds =
+            List<ContainerLoad> owned =
                     containersByNode.getOrDefault(member.node().nodeId(), List.of());
-            List<Integer> readyIds =
-                    containerIds.stream().filter(id -> !unreadyIds.contains(id)).toList();
-            if (!readyIds.isEmpty()
+            List<ContainerLoad> ready = owned.stream()
+                    .filter(container -> !unreadyIds.contains(container.containerId))
+                    .toList();
+            if (!ready.isEmpty()
                     && member.state() == NodeState.UP
                     && member.node().roles().contains(Role.STORE)) {
-                double factor = congestion.getCapacityFactor(member.node().nodeId());
-                ContainerPacker packer = packersByNode.computeIfAbsent(
-                        member.node().nodeId(), _ -> new ContainerPacker(this::getLoad, this::countSegments));
-                packer.setContainers(readyIds);
-                stores.add(new Store(member.node().containerCapacity() * factor, containerIds, packer));
+                double weight = congestion.getCapacityFactor(member.node().nodeId());
+                stores.add(new Store(weight, member.node().containerCapacity(), owned, ready));
             }
         }
-        storesViewVersion = view.version();
-    }
-
-    private boolean isFull(Store store) {
-        return store.containerIds.stream().anyMatch(fullContainerIds::contains);
-    }
-
-    private double getUtilization(Store store) {
-        double load = 0;
-        for (int containerId : store.containerIds) {
-            load += getLoad(containerId);
+        if (stores.stream().allMatch(store -> store.weight == 0)) {
+            stores.replaceAll(store -> new Store(1, store.loopCount, store.containers, store.readyContainers));
         }
-        return load / store.capacity;
-    }
-
-    private double countSegments(int containerId) {
-        return state.getStreams().getSegmentCount(containerId) + placedCounts.getOrDefault(containerId, 0);
-    }
-
-    private double getLoad(int containerId) {
-        return loadsByContainer.getOrDefault(containerId, 0.0)
-                + SEGMENT_BASE_LOAD * state.getStreams().getSegmentCount(containerId);
+        stores.forEach(store -> store.containers.forEach(container -> container.storeWeight = store.weight));
+        storesViewVersion = view.version();
     }
 }

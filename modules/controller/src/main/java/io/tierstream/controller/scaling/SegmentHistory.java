@@ -6,36 +6,57 @@ import org.jspecify.annotations.Nullable;
 
 /** What the scaling policy remembers about one segment. Loads are in cost bytes per second. */
 final class SegmentHistory {
-    private final double averagingNanos;
-    private double averageLoad;
-    private long lastReportNanos;
+    private static final double RECENT_AVERAGING_NANOS = 0.4e9;
 
-    /** The last time at which the segment was too loaded to merge, or was created. */
+    /** A burst must hold this much time's worth of the target to cause a split. */
+    private static final double SUSTAINED_AVERAGING_NANOS = 1.5e9;
+
+    final long segmentId;
+
+    /** The moving average by which the segment is placed. */
+    double recentLoad;
+
+    /** The moving average by which the segment is split or merged. */
+    double sustainedLoad;
+
+    /** Reports from before this time include the pause of the segment's activation, so its inherited load counts instead. */
+    long measuredFromNanos;
+
+    /** How much time the averages stand for. An estimate from a key sample stands for little, so that reports soon replace it. */
+    double averagedNanos = SUSTAINED_AVERAGING_NANOS;
+
+    /** The last time at which the segment was too loaded to merge, or was created by a split or merge. */
     long lastWarmNanos;
 
-    /** The number of the container's last report in which the segment was over its target. */
-    long overloadedReportNumber = -1;
+    /** The earliest time for the next attempt to split the segment. */
+    long nextSplitNanos;
 
-    /** The greatest sampled key of the last overloaded report, of this segment or of its parent within this range. */
+    /** Whether the segment was over its target in the previous report. */
+    boolean overloaded;
+
+    /** The greatest sampled key of the last attempt to split this segment, or its parent within this range. */
     @Nullable
     Bytes greatestSampledKey;
 
     /** The sorted sample from which a split was planned, until its successors have inherited from it. */
     List<Bytes> splitSample = List.of();
 
-    SegmentHistory(long lastWarmNanos, long averagingNanos) {
-        this.lastWarmNanos = lastWarmNanos;
-        this.lastReportNanos = lastWarmNanos;
-        this.averagingNanos = averagingNanos;
+    SegmentHistory(long segmentId, long nowNanos) {
+        this.segmentId = segmentId;
+        this.measuredFromNanos = nowNanos;
+        this.lastWarmNanos = nowNanos;
+        this.nextSplitNanos = nowNanos;
     }
 
-    void recordLoad(long nowNanos, double load, long intervalNanos) {
-        averageLoad = getAverageLoad(nowNanos) + load * (1 - StrictMath.exp(-intervalNanos / averagingNanos));
-        lastReportNanos = nowNanos;
+    /** Records the {@code load} of a report, of which writers produced {@code presentLoad} during its interval. */
+    void recordLoad(double load, double presentLoad, long intervalNanos) {
+        recentLoad += (load - recentLoad) * computeWeight(intervalNanos, Math.min(averagedNanos, RECENT_AVERAGING_NANOS));
+        sustainedLoad += (presentLoad - sustainedLoad) * computeWeight(intervalNanos, averagedNanos);
+        averagedNanos = Math.min(averagedNanos + (double) intervalNanos, SUSTAINED_AVERAGING_NANOS);
     }
 
-    /** Returns an exponential moving average. It decays on demand, so that an idle segment costs nothing. */
-    double getAverageLoad(long nowNanos) {
-        return averageLoad * StrictMath.exp((lastReportNanos - nowNanos) / averagingNanos);
+    /** Returns the weight of a sample of {@code intervalNanos} in an exponential moving average. */
+    static double computeWeight(long intervalNanos, double averagingNanos) {
+        return intervalNanos / (intervalNanos + averagingNanos);
     }
 }

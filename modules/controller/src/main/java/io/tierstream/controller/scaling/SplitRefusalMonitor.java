@@ -11,7 +11,7 @@ import java.util.Map;
 /** Raises a problem while all automatic splits of some stream fail. Confined to its event loop. */
 final class SplitRefusalMonitor {
     /** Refusals count after this many poll intervals, and are forgotten after as many without one. */
-    private static final int POLL_INTERVAL_COUNT = 8;
+    private static final int POLL_INTERVAL_COUNT = 24;
 
     private final EventLoop loop;
     private final StreamCatalog catalog;

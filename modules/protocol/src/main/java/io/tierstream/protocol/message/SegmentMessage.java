@@ -112,7 +112,7 @@ public sealed interface SegmentMessage extends Message {
      * The active segments that received events during {@code intervalNanos}. Other segments had no load.
      *
      * @param acceptsSplits false when the journal has no space for the state that more segments would add
-     * @param commitLatencyNanos a recent sample of the time until all appended entries were committed
+     * @param commitLatencyNanos the recent mean time from the arrival of an append to its commit
      * @param cpuPercent the part of a core that the container's loop used, or 100 while it holds back writers for lack of CPU
      * @param throttled whether writers are held back until tiering catches up, so that the load is less than their demand
      */

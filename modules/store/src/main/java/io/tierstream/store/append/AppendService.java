@@ -82,8 +82,8 @@ public final class AppendService {
     }
 
     /** A loop that the gate keeps below saturation counts as full, or the controller would never activate another. */
-    public int getCpuDemandPercent() {
-        return gate.isLimitedByCpu() ? 100 : context.loop().getCpuPercent();
+    public boolean isLimitedByCpu() {
+        return gate.isLimitedByCpu();
     }
 
     public AppendThrottle getThrottle() {

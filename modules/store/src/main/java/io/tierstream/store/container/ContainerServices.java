@@ -305,7 +305,7 @@ final class ContainerServices {
                     sender.accept(loadMeter.createReport(
                             context.budget().hasSpaceForSplits() && !appendService.isPacing(),
                             commitProbe.sampleLatencyNanos(),
-                            appendService.getCpuDemandPercent(),
+                            appendService.isLimitedByCpu() ? 100 : commitProbe.getCpuPercent(),
                             context.budget().getCheckpointSpace(),
                             appendService.isPacing() && context.state().getUntieredBytes() > 0));
                 }
