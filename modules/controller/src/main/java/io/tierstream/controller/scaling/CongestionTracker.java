@@ -79,5 +79,4 @@ final class CongestionTracker {
         StoreState state = statesByNode.get(nodeId);
         return state == null ? 1 : state.capacityFactor;
     }
-
 }

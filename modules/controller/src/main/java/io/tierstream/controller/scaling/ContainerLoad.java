@@ -128,6 +128,11 @@ final class ContainerLoad {
     @Override
     public String toString() {
         return "%d: %d MB/s, %d%% CPU, %d us, capacity %d%%"
-                .formatted(containerId, Math.round(getLoad() / 1e6), cpuPercent, delayNanos / 1000, Math.round(100 * getCapacity()));
+                .formatted(
+                        containerId,
+                        Math.round(getLoad() / 1e6),
+                        cpuPercent,
+                        delayNanos / 1000,
+                        Math.round(100 * getCapacity()));
     }
 }

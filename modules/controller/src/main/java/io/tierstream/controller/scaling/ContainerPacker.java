@@ -143,7 +143,9 @@ final class ContainerPacker {
     private int computeCount(List<Store> stores, List<ContainerLoad> active) {
         int count = active.size();
         int minCount = Math.max(
-                (int) Math.min(MIN_STORE_COUNT, stores.stream().filter(store -> store.weight() > 0).count()),
+                (int) Math.min(
+                        MIN_STORE_COUNT,
+                        stores.stream().filter(store -> store.weight() > 0).count()),
                 Math.ceilDiv((int) computeSum(active, ContainerLoad::getSegmentCount), MAX_SEGMENT_COUNT));
         if (count == 0) {
             return 0;

@@ -87,8 +87,7 @@ final class LoadBalancer {
 
     /** Returns whether two containers differ by {@code fraction} of what starts balancing. */
     private static boolean isImbalanced(ContainerLoad source, ContainerLoad target, double fraction) {
-        double tolerance =
-                Math.max(MIN_IMBALANCE_LOAD, target.getUtilization() * (Placement.MAX_IMBALANCE_RATIO - 1));
+        double tolerance = Math.max(MIN_IMBALANCE_LOAD, target.getUtilization() * (Placement.MAX_IMBALANCE_RATIO - 1));
         return source.getUtilization() - target.getUtilization() > tolerance * fraction;
     }
 
@@ -199,7 +198,8 @@ final class LoadBalancer {
         for (int index = 0; index < candidates.size(); index++) {
             Segment segment = candidates.get(index).segment;
             Segment next = stream.findNextSegment(segment);
-            if (index == candidates.size() - 1 || !isInContainer(next, segment.info().containerId())) {
+            if (index == candidates.size() - 1
+                    || !isInContainer(next, segment.info().containerId())) {
                 List<Candidate> run = candidates.subList(startIndex, index + 1);
                 boolean followsTarget =
                         isInContainer(stream.findPreviousSegment(run.getFirst().segment), target.containerId);

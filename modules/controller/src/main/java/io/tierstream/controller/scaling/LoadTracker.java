@@ -74,7 +74,8 @@ final class LoadTracker {
             if (catalog.findSegment(load.segmentId()) != null) {
                 loadsById.put(load.segmentId(), load);
                 container.addSegment(histories.computeIfAbsent(
-                        load.segmentId(), id -> new SegmentHistory(id, Math.min(startNanos, nowNanos - intervalNanos))));
+                        load.segmentId(),
+                        id -> new SegmentHistory(id, Math.min(startNanos, nowNanos - intervalNanos))));
             }
         }
         List<Overload> overloads = new ArrayList<>();

@@ -194,7 +194,8 @@ public final class Placement {
 
     /** A store that is throttled, or whose journal has no space for more segments, is a target only if all are alike. */
     private List<Store> listTargetStores() {
-        List<Store> usable = getStores().stream().filter(store -> store.weight > 0).toList();
+        List<Store> usable =
+                getStores().stream().filter(store -> store.weight > 0).toList();
         if (usable.isEmpty()) {
             throw new TierstreamException(
                     ErrorCode.UNAVAILABLE, "no node with the store role is up and has a ready container");

@@ -157,10 +157,10 @@ public final class ScalingPolicy {
             return null; // A split would pause the only key with load, and take none from its segment.
         }
         if (!overload.acceptsSplits()) {
-                refusals.recordRefusal(
-                        segment.streamId(),
-                        "containerId=%d throttles appends, or its checkpoints need too much of journal.capacity"
-                                .formatted(segment.info().containerId()));
+            refusals.recordRefusal(
+                    segment.streamId(),
+                    "containerId=%d throttles appends, or its checkpoints need too much of journal.capacity"
+                            .formatted(segment.info().containerId()));
             return null;
         }
         history.nextSplitNanos = nowNanos + SPLIT_RETRY_NANOS;

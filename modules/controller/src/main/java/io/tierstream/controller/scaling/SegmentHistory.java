@@ -50,7 +50,8 @@ final class SegmentHistory {
 
     /** Records the {@code load} of a report, of which writers produced {@code presentLoad} during its interval. */
     void recordLoad(double load, double presentLoad, long intervalNanos) {
-        recentLoad += (load - recentLoad) * computeWeight(intervalNanos, Math.min(averagedNanos, RECENT_AVERAGING_NANOS));
+        recentLoad +=
+                (load - recentLoad) * computeWeight(intervalNanos, Math.min(averagedNanos, RECENT_AVERAGING_NANOS));
         sustainedLoad += (presentLoad - sustainedLoad) * computeWeight(intervalNanos, averagedNanos);
         averagedNanos = Math.min(averagedNanos + (double) intervalNanos, SUSTAINED_AVERAGING_NANOS);
     }
