@@ -1,5 +1,6 @@
 package io.tierstream.store.read;
 
+import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -29,9 +30,7 @@ final class DictionarySender {
 
         private LoggedDictionary internDictionary(int slot, ByteBuf content) {
             LoggedDictionary known = slots[slot];
-            if (known == null
-                    || !ByteBufUtil.equals(
-                            content, Unpooled.wrappedBuffer(known.content().getArray()))) {
+            if (known == null || !content.nioBuffer().equals(ByteBuffer.wrap(known.content().getArray()))) {
                 known = new LoggedDictionary(slot, ++lastSerialNumber, Bytes.wrap(ByteBufUtil.getBytes(content)));
                 slots[slot] = known;
             }

@@ -64,10 +64,14 @@ public final class ReadCursor {
     private final SubscriptionLimit subscriptionLimit;
     private final Connection connection;
     private final DictionarySender dictionarySender;
+    private final BlockIndex.Cache blockIndexes;
     private final Long2ObjectMap<Subscription> subscriptions = new Long2ObjectLinkedOpenHashMap<>();
 
     /** The subscriptions that wait for the index. They are not in {@link #subscriptions} meanwhile. */
     private final Long2ObjectMap<Subscription> lookups = new Long2ObjectOpenHashMap<>();
+
+    /** Holds at least the segments of {@link #subscriptions} and {@link #lookups}. */
+    private final BlockIndex.SegmentFilter segmentFilter = new BlockIndex.SegmentFilter();
 
     /** Segment ids of the subscriptions that may have to end, or to move the cursor back. */
     private final LongSet unresolvedIds = new LongLinkedOpenHashSet();
@@ -78,6 +82,7 @@ public final class ReadCursor {
     private List<ByteBuf> loadedEntries = List.of();
     private long loadedFirstIndex;
     private long nextIndex;
+    private int filterSegmentCount;
     private long creditBytes;
     private int maxOverdraftBytes = Integer.MAX_VALUE;
     private long reportedQueuedBytes;
@@ -96,7 +101,9 @@ public final class ReadCursor {
             ReaderMemory memory,
             SubscriptionLimit subscriptionLimit,
             DictionarySender.Registry dictionaries,
+            BlockIndex.Cache blockIndexes,
             Connection connection) {
+        this.blockIndexes = blockIndexes;
         this.subscriptionLimit = subscriptionLimit;
         this.context = context;
         this.catalog = catalog;
@@ -116,6 +123,7 @@ public final class ReadCursor {
                 subscriptionLimit.checkCapacity();
                 lookups.remove(request.segmentId());
                 subscriptions.put(request.segmentId(), new Subscription(request));
+                addToFilter(request.segmentId());
                 unresolvedIds.add(request.segmentId());
             }
             case Unsubscribe(long segmentId) -> removeSubscription(segmentId);
@@ -132,6 +140,17 @@ public final class ReadCursor {
         creditRequested = false;
         reportSubscriptions();
         scheduleResume(0); // Many subscriptions that arrive together then share one scan.
+    }
+
+    /** Rebuilds the filter once half of its segments may have ended. */
+    private void addToFilter(long segmentId) {
+        segmentFilter.addSegment(segmentId);
+        if (++filterSegmentCount > 2 * (subscriptions.size() + lookups.size())) {
+            segmentFilter.clear();
+            subscriptions.keySet().forEach((long id) -> segmentFilter.addSegment(id));
+            lookups.keySet().forEach((long id) -> segmentFilter.addSegment(id));
+            filterSegmentCount = subscriptions.size() + lookups.size();
+        }
     }
 
     private void removeSubscription(long segmentId) {
@@ -375,10 +394,10 @@ public final class ReadCursor {
         int selectedBytes = 0;
         boolean packed = LogEntry.isPacked(entry);
         dictionarySender.startEntry();
-        int blocksEndIndex = LogEntry.getBlocksEndIndex(entry);
-        int blockEndIndex;
-        for (int index = LogEntry.getBlocksIndex(entry); index < blocksEndIndex; index = blockEndIndex) {
-            blockEndIndex = index + EventBlock.getLength(entry, index);
+        BlockIndex blocks = blockIndexes.getIndex(nextIndex, entry);
+        for (int number = blocks.findBlock(0, segmentFilter); number >= 0; number = blocks.findBlock(number + 1, segmentFilter)) {
+            int index = entry.readerIndex() + blocks.getOffset(number);
+            int blockEndIndex = entry.readerIndex() + blocks.getOffset(number + 1);
             Subscription subscription = subscriptions.get(EventBlock.getSegmentId(entry, index));
             if (subscription == null) {
                 continue;

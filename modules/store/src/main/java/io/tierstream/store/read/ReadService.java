@@ -18,6 +18,7 @@ public final class ReadService {
     private final SubscriptionLimit subscriptionLimit;
     private final Set<ReadCursor> cursors = new LinkedHashSet<>();
     private final DictionarySender.Registry dictionaries = new DictionarySender.Registry();
+    private final BlockIndex.Cache blockIndexes = new BlockIndex.Cache();
     private long lastPushNanos;
     private @Nullable Timer pushTimer;
 
@@ -33,7 +34,7 @@ public final class ReadService {
 
     public ReadCursor createCursor(Connection connection) {
         var cursor = new ReadCursor(
-                context, catalog, journalReads, catchUps, memory, subscriptionLimit, dictionaries, connection);
+                context, catalog, journalReads, catchUps, memory, subscriptionLimit, dictionaries, blockIndexes, connection);
         cursors.add(cursor);
         return cursor;
     }
