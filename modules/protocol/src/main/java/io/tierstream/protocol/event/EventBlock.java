@@ -110,4 +110,12 @@ public final class EventBlock {
     public static long getAppendTimeMicros(ByteBuffer buffer, int index) {
         return buffer.getLong(index + 24);
     }
+
+    public static long getLastSequence(ByteBuffer buffer, int index) {
+        return buffer.getLong(index + 32);
+    }
+
+    public static int getSessionNumber(ByteBuffer buffer, int index) {
+        return buffer.getInt(index + 40);
+    }
 }

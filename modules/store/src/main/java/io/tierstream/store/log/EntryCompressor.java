@@ -14,12 +14,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shrinks each log entry once, for all replicas and for the readers that follow the tail. It substitutes the Kafka batches from
- * which records were converted, or else compresses an entry whose values are mostly plain. Confined to the container's loop.
+ * which records were converted, or else compresses an entry whose values are mostly plain, or else compacts the headers of small
+ * events. Confined to the container's loop.
  */
 public final class EntryCompressor {
     /** Readers of parts of an entry may cause this multiple of its length to be compressed, however many they are. */
     private static final int PARTIAL_COMPRESSION_FACTOR = 2;
 
+    /** With longer records on average, the copy costs more than sending and writing the saved bytes. */
+    private static final int MAX_COMPACTED_EVENT_BYTES = 640;
+
+    private static final int MIN_COMPACTED_EVENT_COUNT = 4;
+
+    private final BlockCompactor compactor = new BlockCompactor();
     private final AdaptiveCompressor entryCompressor = new AdaptiveCompressor();
     private final AdaptiveCompressor partCompressor = new AdaptiveCompressor();
     private final Long2ObjectLinkedOpenHashMap<CompressedBlocks> blocksByEntryIndex =
@@ -30,6 +37,9 @@ public final class EntryCompressor {
 
     /** The bytes that they would save. */
     private int kafkaSavedBytes;
+
+    private int blockCount;
+    private int eventCount;
 
     private static final class CompressedBlocks {
         /** Null until a reader needs it, if the journal holds the entry in a form that readers cannot decode. */
@@ -67,10 +77,15 @@ public final class EntryCompressor {
                 : null;
     }
 
-    /** Notes that the open entry's block {@code blockNumber}, with {@code recordBytes}, was converted from {@code batch}. */
-    void addKafkaBatch(int blockNumber, int recordBytes, Bytes batch) {
-        kafkaSources.add(new KafkaSource(blockNumber, batch));
-        kafkaSavedBytes += recordBytes - batch.getLength();
+    /** Notes the next block of the open entry. */
+    void addBlock(AcceptedEvents events) {
+        Bytes kafkaBatch = events.getKafkaBatch();
+        if (kafkaBatch != null) {
+            kafkaSources.add(new KafkaSource(blockCount, kafkaBatch));
+            kafkaSavedBytes += events.getRecordBytes() - kafkaBatch.getLength();
+        }
+        blockCount++;
+        eventCount += events.getEventCount();
     }
 
     void close() {
@@ -79,31 +94,24 @@ public final class EntryCompressor {
 
     /** Returns a new reference to the form in which the journal stores {@code entry}. */
     ByteBuf compressEntry(long entryIndex, ByteBuf entry) {
-        ByteBuf payload = LogEntry.slicePayload(entry);
         int blocksLength = LogEntry.getBlocksEndIndex(entry) - LogEntry.getBlocksIndex(entry);
         ByteBuf stored = null;
-        if (!kafkaSources.isEmpty()) {
-            if (blocksLength - kafkaSavedBytes <= blocksLength * PackedValue.MAX_USEFUL_FRACTION) {
-                stored = substituteKafkaBatches(entry, payload, blocksLength);
-                blocksByEntryIndex.put(entryIndex, new CompressedBlocks(null, blocksLength));
-            }
-            kafkaSources.clear();
-            kafkaSavedBytes = 0;
+        if (!kafkaSources.isEmpty() && isUseful(blocksLength - kafkaSavedBytes, blocksLength)) {
+            stored = substituteKafkaBatches(entry, blocksLength);
+            blocksByEntryIndex.put(entryIndex, new CompressedBlocks(null, blocksLength));
+        } else if (!isUseful(blocksLength, LogEntry.getPlainLength(entry))) {
+            stored = tryCompressPayload(entryIndex, entry, blocksLength);
         }
-        if (stored != null || blocksLength <= LogEntry.getPlainLength(entry) * PackedValue.MAX_USEFUL_FRACTION) {
-            return stored == null ? entry.retainedSlice() : stored;
+        if (stored == null
+                && eventCount >= MIN_COMPACTED_EVENT_COUNT
+                && blocksLength / eventCount <= MAX_COMPACTED_EVENT_BYTES) {
+            stored = LogEntry.copyCompact(entry, blockCount, compactor);
         }
-        ByteBuf compressed = entryCompressor.tryCompress(payload);
-        if (compressed == null) {
-            return entry.retainedSlice();
-        }
-        stored = LogEntry.copyWithPayload(entry, compressed, LogEntry.getFlags(entry) | LogEntry.COMPRESSED);
-        if (LogEntry.isPacked(entry)) { // Readers must not receive all of its dictionaries.
-            compressed.release();
-            compressed = null;
-        }
-        blocksByEntryIndex.put(entryIndex, new CompressedBlocks(compressed, blocksLength));
-        return stored;
+        kafkaSources.clear();
+        kafkaSavedBytes = 0;
+        blockCount = 0;
+        eventCount = 0;
+        return stored == null ? entry.retainedSlice() : stored;
     }
 
     /** Releases the compressed blocks of the entries below {@code endIndex}, which readers at the tail have been sent. */
@@ -113,7 +121,26 @@ public final class EntryCompressor {
         }
     }
 
-    private ByteBuf substituteKafkaBatches(ByteBuf entry, ByteBuf payload, int blocksLength) {
+    private static boolean isUseful(int length, int originalLength) {
+        return length <= originalLength * PackedValue.MAX_USEFUL_FRACTION;
+    }
+
+    private @Nullable ByteBuf tryCompressPayload(long entryIndex, ByteBuf entry, int blocksLength) {
+        ByteBuf compressed = entryCompressor.tryCompress(LogEntry.slicePayload(entry));
+        if (compressed == null) {
+            return null;
+        }
+        ByteBuf stored = LogEntry.copyWithPayload(entry, compressed, LogEntry.getFlags(entry) | LogEntry.COMPRESSED);
+        if (LogEntry.isPacked(entry)) { // Readers must not receive all of its dictionaries.
+            compressed.release();
+            compressed = null;
+        }
+        blocksByEntryIndex.put(entryIndex, new CompressedBlocks(compressed, blocksLength));
+        return stored;
+    }
+
+    private ByteBuf substituteKafkaBatches(ByteBuf entry, int blocksLength) {
+        ByteBuf payload = LogEntry.slicePayload(entry);
         ByteBuf output = entry.alloc()
                 .directBuffer(
                         payload.readableBytes() - kafkaSavedBytes + kafkaSources.size() + PackedBlocks.FOOTER_BYTES);

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *  1 i64 checkpointIndex   the entry before which the last checkpoint that is complete by the end of this entry took
  *                          the state, or -1. It is the first checkpoint from that entry on, and shares no entry.
  *  9 i32 payloadLength
- * 13 u8  flags             1 the payload is a {@link CompressedPayload}, in the journal only; 2 it is {@link PackedBlocks}
+ * 13 u8  flags             2 the payload is {@link PackedBlocks}. In the journal only, it is also wrapped in 1 a
+ *                          {@link CompressedPayload}, or 4 {@link CompactBlocks}.
  * 14 payload               without a flag, event blocks
  *    {@link Trailer}, omitted when empty
  * </pre>
@@ -31,6 +32,7 @@ public final class LogEntry {
     static final int PLAIN = 0;
     static final int COMPRESSED = 1;
     static final int PACKED = 2;
+    static final int COMPACT = 4;
 
     private static final int FORMAT_VERSION = 1;
 
@@ -126,16 +128,33 @@ public final class LogEntry {
         return copy.writeBytes(payload.slice()).writeBytes(sliceTrailer(entry));
     }
 
+    /** Returns a copy of {@code entry}, which has {@code blockCount} blocks, as {@link CompactBlocks}. */
+    static ByteBuf copyCompact(ByteBuf entry, int blockCount, BlockCompactor compactor) {
+        int capacity =
+                entry.readableBytes() + CompactBlocks.HEADER_BYTES + blockCount * BlockCompactor.MAX_BLOCK_GROWTH_BYTES;
+        ByteBuf copy = entry.alloc().directBuffer(capacity, capacity).writerIndex(HEADER_BYTES);
+        compactor.compactPayload(slicePayload(entry), getBlocksEndIndex(entry) - getBlocksIndex(entry), copy);
+        setHeader(copy, 0, getCheckpointIndex(entry), copy.writerIndex() - HEADER_BYTES, getFlags(entry) | COMPACT);
+        return copy.writeBytes(sliceTrailer(entry));
+    }
+
     /** Returns a new reference to an entry from the journal, uncompressed and without Kafka batches. Values may stay packed. */
     static ByteBuf retainUncompressed(ByteBuf entry) {
-        if ((getFlags(entry) & COMPRESSED) == 0) {
+        int flags = getFlags(entry);
+        if ((flags & (COMPRESSED | COMPACT)) == 0) {
             return isPacked(entry) && PackedBlocks.hasKafkaBatch(slicePayload(entry))
                     ? retainPlain(entry)
                     : entry.retain();
         }
         ByteBuf payload = slicePayload(entry);
-        ByteBuf copy = startCopy(entry, CompressedPayload.getOriginalLength(payload), getFlags(entry) & ~COMPRESSED);
-        CompressedPayload.decompressInto(payload, copy);
+        ByteBuf copy;
+        if ((flags & COMPACT) != 0) {
+            copy = startCopy(entry, CompactBlocks.getOriginalLength(payload), flags & PACKED);
+            CompactBlocks.expandPayload(FlatBuffer.borrowView(payload), copy);
+        } else {
+            copy = startCopy(entry, CompressedPayload.getOriginalLength(payload), flags & PACKED);
+            CompressedPayload.decompressInto(payload, copy);
+        }
         return copy.writeBytes(sliceTrailer(entry));
     }
 

@@ -55,7 +55,6 @@ public final class LogWriter {
     private final EntryCompressor compressor = new EntryCompressor();
     private final Runnable flushTask = this::runScheduledFlush;
     private long openIndex;
-    private int openBlockCount;
     private long committedIndex;
     private long uncommittedEntryBytes;
     private long checkpointIndex;
@@ -187,11 +186,7 @@ public final class LogWriter {
         if (session.getSession().fingerprinted()) {
             builder.addSequences(session.getSession().writerId(), events);
         }
-        Bytes kafkaBatch = events.getKafkaBatch();
-        if (kafkaBatch != null) {
-            compressor.addKafkaBatch(openBlockCount, events.getRecordBytes(), kafkaBatch);
-        }
-        openBlockCount++;
+        compressor.addBlock(events);
         Segment segment = events.getSegment();
         ByteBuf output = builder.reserveBytes(blockBytes);
         int blockIndex = output.writerIndex();
@@ -373,7 +368,6 @@ public final class LogWriter {
             throw new IllegalStateException("the log assigned index=%d, expected %d".formatted(index, openIndex));
         }
         openIndex++;
-        openBlockCount = 0;
         lastCutNanos = loop.getNanos();
         commitMeter.recordCut(index, lastCutNanos);
     }
