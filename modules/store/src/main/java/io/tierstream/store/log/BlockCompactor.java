@@ -25,7 +25,8 @@ final class BlockCompactor {
      */
     void compactPayload(ByteBuf payload, int blocksLength, ByteBuf output) {
         ByteBuffer source = payload.nioBuffer().slice();
-        ByteBuffer target = output.nioBuffer(output.writerIndex(), output.writableBytes()).slice();
+        ByteBuffer target =
+                output.nioBuffer(output.writerIndex(), output.writableBytes()).slice();
         target.putInt(source.limit()).putInt(blocksLength);
         int position = compactBlocks(source, blocksLength, target);
         int suffixLength = source.limit() - blocksLength;

@@ -39,7 +39,8 @@ final class CompactBlocks {
 
     /** Appends the original of {@code payload}, which it consumes, to {@code output}. */
     static void expandPayload(ByteBuf payload, ByteBuf output) {
-        int blocksEndIndex = output.writerIndex() + payload.skipBytes(Integer.BYTES).readInt();
+        int blocksEndIndex =
+                output.writerIndex() + payload.skipBytes(Integer.BYTES).readInt();
         var segmentIds = new LongArrayList();
         var nextOffsets = new LongArrayList();
         var keyIndexes = new IntArrayList();

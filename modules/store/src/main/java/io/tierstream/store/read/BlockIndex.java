@@ -83,7 +83,9 @@ final class BlockIndex {
         entryBytes = entry.readableBytes();
         blockCount = 0;
         int endIndex = LogEntry.getBlocksEndIndex(entry);
-        for (int index = LogEntry.getBlocksIndex(entry); index < endIndex; index += EventBlock.getLength(entry, index)) {
+        for (int index = LogEntry.getBlocksIndex(entry);
+                index < endIndex;
+                index += EventBlock.getLength(entry, index)) {
             if (blockCount == segmentBits.length) {
                 segmentBits = Arrays.copyOf(segmentBits, 2 * blockCount + 1);
                 startOffsets = Arrays.copyOf(startOffsets, segmentBits.length + 1);

@@ -1,9 +1,7 @@
 package io.tierstream.store.read;
 
-import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.PackedRecords;
@@ -12,6 +10,7 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.store.log.LogEntry;
 import io.tierstream.store.log.LoggedDictionary;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one reader the dictionaries of the blocks that it receives, and no others, since it may lack the right to their streams. */
@@ -30,7 +29,9 @@ final class DictionarySender {
 
         private LoggedDictionary internDictionary(int slot, ByteBuf content) {
             LoggedDictionary known = slots[slot];
-            if (known == null || !content.nioBuffer().equals(ByteBuffer.wrap(known.content().getArray()))) {
+            if (known == null
+                    || !content.nioBuffer()
+                            .equals(ByteBuffer.wrap(known.content().getArray()))) {
                 known = new LoggedDictionary(slot, ++lastSerialNumber, Bytes.wrap(ByteBufUtil.getBytes(content)));
                 slots[slot] = known;
             }

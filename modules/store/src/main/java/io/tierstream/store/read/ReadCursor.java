@@ -395,7 +395,9 @@ public final class ReadCursor {
         boolean packed = LogEntry.isPacked(entry);
         dictionarySender.startEntry();
         BlockIndex blocks = blockIndexes.getIndex(nextIndex, entry);
-        for (int number = blocks.findBlock(0, segmentFilter); number >= 0; number = blocks.findBlock(number + 1, segmentFilter)) {
+        for (int number = blocks.findBlock(0, segmentFilter);
+                number >= 0;
+                number = blocks.findBlock(number + 1, segmentFilter)) {
             int index = entry.readerIndex() + blocks.getOffset(number);
             int blockEndIndex = entry.readerIndex() + blocks.getOffset(number + 1);
             Subscription subscription = subscriptions.get(EventBlock.getSegmentId(entry, index));

@@ -34,7 +34,15 @@ public final class ReadService {
 
     public ReadCursor createCursor(Connection connection) {
         var cursor = new ReadCursor(
-                context, catalog, journalReads, catchUps, memory, subscriptionLimit, dictionaries, blockIndexes, connection);
+                context,
+                catalog,
+                journalReads,
+                catchUps,
+                memory,
+                subscriptionLimit,
+                dictionaries,
+                blockIndexes,
+                connection);
         cursors.add(cursor);
         return cursor;
     }

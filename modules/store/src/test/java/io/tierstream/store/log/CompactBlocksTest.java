@@ -25,7 +25,8 @@ class CompactBlocksTest {
         for (int seed = 0; seed < 500; seed++) {
             var random = new Random(seed);
             int blockCount = random.nextInt(300);
-            long[] segmentIds = random.longs(1 + random.nextInt(200), 0, Long.MAX_VALUE).toArray();
+            long[] segmentIds =
+                    random.longs(1 + random.nextInt(200), 0, Long.MAX_VALUE).toArray();
             Map<Long, Long> offsetsBySegmentId = new HashMap<>();
             ByteBuf entry = startEntry(seed % 2 == 0);
             for (int count = 0; count < blockCount; count++) {
@@ -35,14 +36,8 @@ class CompactBlocksTest {
                 offsetsBySegmentId.put(segmentId, offset + eventCount);
                 int blockIndex = entry.writerIndex();
                 EventBlock.writeHeader(
-                        entry,
-                        0,
-                        eventCount,
-                        segmentId,
-                        offset,
-                        createNumber(random),
-                        createNumber(random),
-                        (int) createNumber(random));
+                        entry, 0, eventCount, segmentId, offset, createNumber(random), createNumber(random), (int)
+                                createNumber(random));
                 for (int index = 0; index < eventCount; index++) {
                     entry.writeBytes(createRecord(random));
                 }
@@ -64,7 +59,9 @@ class CompactBlocksTest {
         ByteBuf entry = startEntry(false);
         for (int index = 0; index < blockCount; index++) {
             int segmentNumber = index % 50;
-            byte[] key = "region-1/truck-%03d%02d".formatted(segmentNumber, index / 50 * 13).getBytes(StandardCharsets.UTF_8);
+            byte[] key = "region-1/truck-%03d%02d"
+                    .formatted(segmentNumber, index / 50 * 13)
+                    .getBytes(StandardCharsets.UTF_8);
             byte[] record = EventRecord.encode(key, new byte[valueLength], EventRecord.NO_EVENT_TIME, List.of());
             EventBlock.writeHeader(
                     entry, record.length, 1, (1L << 38) + segmentNumber, 1_000_000 + index / 50, 1L << 50, index, 7);
