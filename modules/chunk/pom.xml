@@ -46,10 +46,11 @@
             <groupId>it.unimi.dsi</groupId>
             <artifactId>fastutil-core</artifactId>
         </dependency>
+        <!-- Likewise, to train templates. -->
         <dependency>
             <groupId>io.tierstream</groupId>
             <artifactId>tierstream-protocol-server</artifactId>
-            <scope>test</scope>
+            <optional>true</optional>
         </dependency>
         <dependency>
             <groupId>org.duckdb</groupId>

@@ -8,10 +8,14 @@ package io.tierstream.chunk;
  * slice: "TSS", u8 version, the pages of each {@link Column} of the {@link ChunkSchema}, [{@link PageIndex}]
  * </pre>
  *
- * Parquet readers locate pages through the footer, so they never see the bytes before and after the pages of a slice.
+ * A slice of {@link #SHREDDED_VERSION} has no page index. The pages of its column {@code value} are followed by a section of {@link
+ * io.tierstream.chunk.shredding.ValueShredder}, which rebuilds the values that are null there.
+ *
+ * Parquet readers locate pages through the footer, so they never see the bytes between the columns of a slice.
  */
 final class ChunkFormat {
     static final int VERSION = 1;
+    static final int SHREDDED_VERSION = 2;
     static final int PARQUET_MAGIC = 0x50415231;
     static final int SLICE_MAGIC = 0x545353;
 

@@ -194,21 +194,20 @@ final class ColumnWriter {
         byte[] definitionLevels = reserveLevels(rowCount);
         integers = LongArrays.grow(integers, Math.min(rowCount, PAGE_ENTRY_COUNT), 0);
         boundaryListener.accept(0);
-        for (int startIndex = 0, endIndex = 0; startIndex < rowCount; startIndex = endIndex) {
-            int length = 0;
+        for (int startIndex = 0; startIndex < rowCount; ) {
+            PagePayload payload = PagePayload.selectRows(values, startIndex);
             int valueCount = 0;
-            do {
-                boolean present = !values.isNull(endIndex);
-                definitionLevels[endIndex] = present ? BuiltInColumns.VALUE.maxDefinitionLevel() : 0;
-                integers[valueCount] = values.getLength(endIndex);
+            for (int rowIndex = startIndex; rowIndex < payload.endIndex(); rowIndex++) {
+                boolean present = !values.isNull(rowIndex);
+                definitionLevels[rowIndex] = present ? BuiltInColumns.VALUE.maxDefinitionLevel() : 0;
+                integers[valueCount] = values.getLength(rowIndex);
                 valueCount += present ? 1 : 0;
-                length += values.getLength(endIndex++);
-            } while (endIndex < rowCount && !isPageFull(endIndex - startIndex, length + values.getLength(endIndex)));
-            DataPageHeaderV2 header =
-                    beginPage(BuiltInColumns.VALUE, definitionLevels, startIndex, endIndex, valueCount);
+            }
+            DataPageHeaderV2 header = beginPage(BuiltInColumns.VALUE, definitionLevels, startIndex, payload.endIndex(), valueCount);
             encodeIntegers(valueCount);
-            pages.writeDataPage(header, levels, body, new PagePayload(values, startIndex, endIndex, length));
-            boundaryListener.accept(endIndex);
+            pages.writeDataPage(header, levels, body, payload);
+            startIndex = payload.endIndex();
+            boundaryListener.accept(startIndex);
         }
         return pages.finishColumn(BuiltInColumns.VALUE);
     }
@@ -241,7 +240,7 @@ final class ColumnWriter {
     }
 
     /** {@code extendedLength} includes the entry that would follow. */
-    private static boolean isPageFull(int entryCount, int extendedLength) {
+    static boolean isPageFull(int entryCount, int extendedLength) {
         return extendedLength > PAGE_PAYLOAD_BYTES || entryCount >= PAGE_ENTRY_COUNT;
     }
 

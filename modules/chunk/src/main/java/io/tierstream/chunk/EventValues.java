@@ -1,5 +1,7 @@
 package io.tierstream.chunk;
 
+import io.tierstream.protocol.template.Templates;
+import java.util.BitSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -90,7 +92,7 @@ final class EventValues implements AutoCloseable {
     }
 
     boolean isNull(int rowIndex) {
-        return plainLengths[eventIndexes[rowIndex]] == NULL_LENGTH;
+        return plainLengths[eventIndexes[rowIndex]] < 0;
     }
 
     /** Returns the plain length, which is 0 for null. */
@@ -106,6 +108,16 @@ final class EventValues implements AutoCloseable {
     /** Returns the index of the value in {@link #getView}, at which the record's headers end. */
     int getByteIndex(int rowIndex) {
         return byteIndexes[eventIndexes[rowIndex]];
+    }
+
+    /** Makes the values of {@code rows} null, or restores them if they were dropped before. */
+    void toggleDropped(BitSet rows) {
+        rows.stream().map(rowIndex -> eventIndexes[rowIndex]).forEach(eventIndex -> plainLengths[eventIndex] = -2 - plainLengths[eventIndex]);
+    }
+
+    /** The row must be packed. */
+    Bytes getDictionary(int rowIndex) {
+        return dictionaries[eventIndexes[rowIndex]];
     }
 
     /** Returns whether a writer has found any value compressible. */

@@ -34,6 +34,7 @@ final class PageCompressor implements AutoCloseable {
     /** Traces need no search, and the sizes of two parsers differ by about this much from page to page. */
     private static final double MAX_TRACES_FACTOR = 1.005;
 
+    private final ByteBuf matchless = Unpooled.buffer(0);
     private final ByteBuf sample = Unpooled.buffer(0);
     private final ByteBuf compressed = Unpooled.buffer(0);
     private @Nullable ZstdCompressCtx context;
@@ -152,6 +153,12 @@ final class PageCompressor implements AutoCloseable {
     /** Like {@link #tryCompress}, but also when that saves nothing. */
     ByteBuf compressWithZstd(ByteBuf input) {
         return compressWithZstd(input, Parser.ZSTD_LEVEL_1);
+    }
+
+    /** Like {@link #compressWithZstd}, for bytes of a small alphabet, whose matches may be chance and cost more than they save. */
+    ByteBuf compressSymbols(ByteBuf input) {
+        matchless.clear().writeBytes(compressWithMatches(input, new Matches()));
+        return compressWithZstd(input).writerIndex() < matchless.writerIndex() ? compressed : matchless;
     }
 
     private ByteBuf compressWithZstd(ByteBuf input, Parser parser) {

@@ -12,6 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param length the total plain length of the rows in {@code [startIndex, endIndex)}
  */
 record PagePayload(EventValues values, int startIndex, int endIndex, int length) {
+    /** Selects the rows of the page that starts at {@code startIndex}, of which there is at least one. */
+    static PagePayload selectRows(EventValues values, int startIndex) {
+        int length = 0;
+        int endIndex = startIndex;
+        do {
+            length += values.getLength(endIndex++);
+        } while (endIndex < values.getRowCount() && !ColumnWriter.isPageFull(endIndex - startIndex, length + values.getLength(endIndex)));
+        return new PagePayload(values, startIndex, endIndex, length);
+    }
+
     /** Appends the plain values to a heap buffer. Returns their matches if there is a {@code matcher} and every value has a trace. */
     @Nullable
     Matches unpackTo(ByteBuf output, @Nullable TraceMatcher matcher) {

@@ -1,5 +1,7 @@
 package io.tierstream.chunk;
 
+import io.tierstream.chunk.shredding.ValueRebuilder;
+import java.util.Objects;
 import com.github.luben.zstd.ZstdException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -79,25 +81,26 @@ public final class SliceReader {
         try (var pages = new PageReader(input);
                 var valuePages = new PageReader(valueInput)) {
             SliceChecks.checkEqual("slice magic", input.readMedium(), ChunkFormat.SLICE_MAGIC);
-            SliceChecks.checkEqual("format version", input.readUnsignedByte(), ChunkFormat.VERSION);
+            int version = SliceChecks.checkRange("format version", input.readUnsignedByte(), ChunkFormat.VERSION, ChunkFormat.SHREDDED_VERSION);
             SliceChecks.checkRange("eventCount", slice.eventCount(), 1, PageReader.MAX_ENTRY_COUNT);
             DecodedSlice decoded = readColumns(
                     slice,
                     new ColumnReader(pages, slice.eventCount()),
                     new ColumnReader(valuePages, endRowIndex - startRowIndex),
-                    startRowIndex);
+                    startRowIndex, version == ChunkFormat.SHREDDED_VERSION ? valueInput : null);
             while (valueInput.readableBytes() > trailerLength) {
                 valuePages.skipPage(); // Of a declared column.
             }
             SliceChecks.checkEqual("unread slice bytes", valueInput.readableBytes(), trailerLength);
             return decoded;
-        } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException | ZstdException exception) {
+        } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException | ArithmeticException | ZstdException | TierstreamException exception) {
             throw createCorruptionError(slice, String.valueOf(exception.getMessage()), exception);
         }
     }
 
+    /** {@code sectionInput} is the input of {@code valueColumn} if a shredded section follows that. */
     private static DecodedSlice readColumns(
-            Slice slice, ColumnReader columns, ColumnReader valueColumn, int startRowIndex) throws IOException {
+            Slice slice, ColumnReader columns, ColumnReader valueColumn, int startRowIndex, @Nullable ByteBuf sectionInput) throws IOException {
         columns.skipConstant();
         columns.skipConstant();
         long[] offsets = columns.readLongs(BuiltInColumns.EVENT_OFFSET);
@@ -115,6 +118,9 @@ public final class SliceReader {
                 headers.values().getEntryCount(),
                 headers.names().getEntryCount());
         byte[] @Nullable [] values = valueColumn.readValues();
+        if (sectionInput != null) {
+            rebuildValues(new ValueRebuilder(sectionInput), keys, values, slice.recordBytes());
+        }
         int endRowIndex = startRowIndex + values.length;
         if (values.length < rowIndexes.length) {
             rowIndexes = Arrays.stream(rowIndexes)
@@ -122,6 +128,19 @@ public final class SliceReader {
                     .toArray();
         }
         return new DecodedSlice(rowIndexes, offsets, keys, appendTimes, eventTimes, headers, values, startRowIndex);
+    }
+
+    private static void rebuildValues(ValueRebuilder rebuilder, @Nullable Bytes[] keys, byte[] @Nullable [] values, int maxBytes) {
+        int keyNumber = 0;
+        int remainingBytes = maxBytes;
+        for (int rowIndex = 0; rowIndex < keys.length; rowIndex++) {
+            keyNumber += rowIndex > 0 && !Objects.equals(keys[rowIndex], keys[rowIndex - 1]) ? 1 : 0;
+            int length = rebuilder.rebuildRow(keyNumber);
+            if (length != ValueRebuilder.NOT_REBUILT) {
+                remainingBytes -= SliceChecks.checkRange("rebuilt length", length, 0, remainingBytes);
+                values[rowIndex] = Arrays.copyOf(rebuilder.getValue(), length);
+            }
+        }
     }
 
     /** Returns the row index of each event, after checking that every offset of the slice occurs exactly once. */

@@ -1,5 +1,8 @@
 package io.tierstream.chunk;
 
+import io.tierstream.protocol.model.Storage;
+import org.jspecify.annotations.Nullable;
+import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.model.Slice;
@@ -17,6 +20,7 @@ final class SliceWriter {
     private final ChunkOutput output;
     private final EventValues values;
     private final SortedRows rows;
+    private final @Nullable SliceShredder shredder;
     private final ColumnWriter writer;
     private final ParquetSchema schema;
     private final ChunkFooter footer;
@@ -28,6 +32,7 @@ final class SliceWriter {
         this.output = output;
         this.values = values;
         rows = new SortedRows(values, compressor);
+        shredder = config.storage() == Storage.COLUMNS ? new SliceShredder(values, compressor) : null;
         writer = new ColumnWriter(new PageWriter(output, compressor));
         schema = ParquetSchema.convertColumns(config.columns());
         footer = new ChunkFooter(schema.elements());
@@ -39,9 +44,11 @@ final class SliceWriter {
 
     Slice writeSlice(SliceInput input) {
         rows.loadSlice(input);
+        List<ExtractedColumn> declaredColumns = config.columns().isEmpty() ? List.of() : extractColumns();
+        ByteBuf section = shredder != null && rows.isInKeyOrder() ? shredder.shredValues(rows.collectKeyIds()) : null;
         long byteOffset = output.getFileOffset();
         output.resetChecksum();
-        output.reserveBytes(Integer.BYTES).writeMedium(ChunkFormat.SLICE_MAGIC).writeByte(ChunkFormat.VERSION);
+        output.reserveBytes(Integer.BYTES).writeMedium(ChunkFormat.SLICE_MAGIC).writeByte(section == null ? ChunkFormat.VERSION : ChunkFormat.SHREDDED_VERSION);
         long firstPageOffset = output.getFileOffset();
         List<PageIndex.Boundary> boundaries = new ArrayList<>();
         IntConsumer boundaryListener = rowIndex -> boundaries.add(new PageIndex.Boundary(
@@ -51,11 +58,13 @@ final class SliceWriter {
                 rows.copyKey(Math.min(rowIndex, input.getEventCount() - 1))));
         List<ColumnMetaData> columns = new ArrayList<>(writeLeadingColumns(input));
         columns.add(writer.writeValues(values, boundaryListener));
-        if (!config.columns().isEmpty()) {
-            writeDeclaredColumns(columns);
+        if (section != null) {
+            output.reserveBytes(section.readableBytes()).writeBytes(section);
         }
+        declaredColumns.forEach(column -> columns.add(column.writeValues(schema.columns().get(columns.size()), writer)));
+        declaredColumns.forEach(column -> columns.add(column.writeStatuses(schema.columns().get(columns.size()), writer)));
         footer.addRowGroup(firstPageOffset, input.getEventCount(), rows.isInKeyOrder(), columns);
-        byte[] pageIndex = rows.isInKeyOrder() && boundaries.size() > 2
+        byte[] pageIndex = rows.isInKeyOrder() && section == null && boundaries.size() > 2
                 ? RecordCodec.encodeToArray(PageIndex.class, new PageIndex(boundaries))
                 : new byte[0];
         output.reserveBytes(pageIndex.length).writeBytes(pageIndex);
@@ -95,7 +104,7 @@ final class SliceWriter {
                         : writer.writeRepeated(headers.values()));
     }
 
-    private void writeDeclaredColumns(List<ColumnMetaData> columns) {
+    private List<ExtractedColumn> extractColumns() {
         var extractor = new FieldExtractor(config.columns(), values.getRowCount());
         byte[] value = {};
         for (int rowIndex = 0; rowIndex < values.getRowCount(); rowIndex++) {
@@ -107,11 +116,6 @@ final class SliceWriter {
                 extractor.addRow(value, 0, values.getLength(rowIndex));
             }
         }
-        for (ExtractedColumn column : extractor.getColumns()) {
-            columns.add(column.writeValues(schema.columns().get(columns.size()), writer));
-        }
-        for (ExtractedColumn column : extractor.getColumns()) {
-            columns.add(column.writeStatuses(schema.columns().get(columns.size()), writer));
-        }
+        return extractor.getColumns();
     }
 }

@@ -1,5 +1,6 @@
 package io.tierstream.chunk;
 
+import io.tierstream.protocol.template.Words;
 import io.tierstream.compression.Matches;
 import io.tierstream.protocol.template.Templates;
 import io.tierstream.protocol.template.Trace;
@@ -15,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * that of the last step with the same edge, and its field repeats as many leading bytes as are equal. Not thread-safe.
  */
 final class TraceMatcher {
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
     /** The rest of a field is searched for more matches if it is longer than this, as that of a text or a composite id may be. */
     private static final int MIN_SEARCHED_BYTES = 12;
 
@@ -113,7 +112,7 @@ final class TraceMatcher {
     }
 
     private static int countEqualBytes(byte[] page, int index, int earlierIndex) {
-        return Long.numberOfTrailingZeros((long) LONGS.get(page, index) ^ (long) LONGS.get(page, earlierIndex)) >>> 3;
+        return Words.countZeroBytes(Words.getWord(page, index) ^ Words.getWord(page, earlierIndex));
     }
 
     private static int[] createEdges(Templates templates) {

@@ -2,6 +2,7 @@ package io.tierstream.chunk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.protocol.model.Storage;
 import com.github.luben.zstd.Zstd;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -43,7 +44,7 @@ class PackedInputTest {
         int endSlot = random.nextInt(1, 4);
 
         EncodedChunk chunk = SliceFixture.writeInputs(
-                StreamConfig.DEFAULT,
+                StreamConfig.DEFAULT.withColumns(List.of(), random.nextBoolean() ? Storage.ROWS : Storage.COLUMNS),
                 List.of(packValues(fixture, dictionaries, index -> random.nextInt(firstSlot, endSlot))));
 
         assertThat(SliceFixture.decodeEvents(chunk, 0)).isEqualTo(fixture.events());

@@ -69,11 +69,11 @@ class SliceCorruptionTest {
     @Example
     void namesUnknownFormatVersion() {
         EncodedChunk chunk = generateChunk(new Random(5));
-        ByteBuf bytes = SliceFixture.getSliceBytes(chunk, 0).setByte(3, 2);
+        ByteBuf bytes = SliceFixture.getSliceBytes(chunk, 0).setByte(3, 3);
 
         assertCorrupt(
                 () -> SliceReader.decodeSlice(describeBytes(chunk.slices().get(0), bytes, 0, 0), bytes),
-                "format version=2, expected 1");
+                "format version=3 is outside the range [1, 2]");
     }
 
     private static EncodedChunk generateChunk(Random random) {

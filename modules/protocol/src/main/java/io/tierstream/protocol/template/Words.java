@@ -5,11 +5,11 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /** Operations on eight bytes at once. The first byte is the least significant. */
-final class Words {
+public final class Words {
     /** A 1 in each byte. */
     static final long ONES = 0x0101010101010101L;
 
-    static final long LOW_NIBBLES = ONES * 0x0f;
+    public static final long LOW_NIBBLES = ONES * 0x0f;
 
     /** Added to the symbols of a {@link Edge.Kind#DECIMAL} field, this gives its characters. */
     static final long DECIMAL_BASE = ONES * '-';
@@ -18,11 +18,11 @@ final class Words {
 
     private Words() {}
 
-    static long getWord(byte[] bytes, int index) {
+    public static long getWord(byte[] bytes, int index) {
         return (long) VIEW.get(bytes, index);
     }
 
-    static void setWord(byte[] bytes, int index, long word) {
+    public static void setWord(byte[] bytes, int index, long word) {
         VIEW.set(bytes, index, word);
     }
 
@@ -32,7 +32,7 @@ final class Words {
     }
 
     /** Returns the number of zero bytes at the start of {@code word}. */
-    static int countZeroBytes(long word) {
+    public static int countZeroBytes(long word) {
         return Long.numberOfTrailingZeros(word) >>> 3;
     }
 
@@ -43,11 +43,11 @@ final class Words {
     }
 
     /** Returns the value of each hexadecimal digit, and some value below 16 for any other byte. */
-    static long parseHex(long characters) {
+    public static long parseHex(long characters) {
         return ((characters & LOW_NIBBLES) + ((characters >>> 6) & ONES) * 9) & LOW_NIBBLES;
     }
 
-    static long formatHex(long digits) {
+    public static long formatHex(long digits) {
         long letters = ((digits + ONES * 6) >>> 4) & ONES;
         return digits + ONES * '0' + letters * ('a' - '0' - 10);
     }
