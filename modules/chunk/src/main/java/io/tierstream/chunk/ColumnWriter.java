@@ -203,7 +203,8 @@ final class ColumnWriter {
                 integers[valueCount] = values.getLength(rowIndex);
                 valueCount += present ? 1 : 0;
             }
-            DataPageHeaderV2 header = beginPage(BuiltInColumns.VALUE, definitionLevels, startIndex, payload.endIndex(), valueCount);
+            DataPageHeaderV2 header =
+                    beginPage(BuiltInColumns.VALUE, definitionLevels, startIndex, payload.endIndex(), valueCount);
             encodeIntegers(valueCount);
             pages.writeDataPage(header, levels, body, payload);
             startIndex = payload.endIndex();

@@ -1,7 +1,5 @@
 package io.tierstream.chunk;
 
-import io.tierstream.protocol.template.Templates;
-import java.util.BitSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -11,6 +9,7 @@ import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.template.Trace;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,7 +111,9 @@ final class EventValues implements AutoCloseable {
 
     /** Makes the values of {@code rows} null, or restores them if they were dropped before. */
     void toggleDropped(BitSet rows) {
-        rows.stream().map(rowIndex -> eventIndexes[rowIndex]).forEach(eventIndex -> plainLengths[eventIndex] = -2 - plainLengths[eventIndex]);
+        rows.stream()
+                .map(rowIndex -> eventIndexes[rowIndex])
+                .forEach(eventIndex -> plainLengths[eventIndex] = -2 - plainLengths[eventIndex]);
     }
 
     /** The row must be packed. */

@@ -18,7 +18,8 @@ record PagePayload(EventValues values, int startIndex, int endIndex, int length)
         int endIndex = startIndex;
         do {
             length += values.getLength(endIndex++);
-        } while (endIndex < values.getRowCount() && !ColumnWriter.isPageFull(endIndex - startIndex, length + values.getLength(endIndex)));
+        } while (endIndex < values.getRowCount()
+                && !ColumnWriter.isPageFull(endIndex - startIndex, length + values.getLength(endIndex)));
         return new PagePayload(values, startIndex, endIndex, length);
     }
 

@@ -1,10 +1,9 @@
 package io.tierstream.chunk;
 
-import io.tierstream.chunk.shredding.ValueRebuilder;
-import java.util.Objects;
 import com.github.luben.zstd.ZstdException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.tierstream.chunk.shredding.ValueRebuilder;
 import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.model.Bytes;
@@ -13,6 +12,7 @@ import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,26 +81,38 @@ public final class SliceReader {
         try (var pages = new PageReader(input);
                 var valuePages = new PageReader(valueInput)) {
             SliceChecks.checkEqual("slice magic", input.readMedium(), ChunkFormat.SLICE_MAGIC);
-            int version = SliceChecks.checkRange("format version", input.readUnsignedByte(), ChunkFormat.VERSION, ChunkFormat.SHREDDED_VERSION);
+            int version = SliceChecks.checkRange(
+                    "format version", input.readUnsignedByte(), ChunkFormat.VERSION, ChunkFormat.SHREDDED_VERSION);
             SliceChecks.checkRange("eventCount", slice.eventCount(), 1, PageReader.MAX_ENTRY_COUNT);
             DecodedSlice decoded = readColumns(
                     slice,
                     new ColumnReader(pages, slice.eventCount()),
                     new ColumnReader(valuePages, endRowIndex - startRowIndex),
-                    startRowIndex, version == ChunkFormat.SHREDDED_VERSION ? valueInput : null);
+                    startRowIndex,
+                    version == ChunkFormat.SHREDDED_VERSION ? valueInput : null);
             while (valueInput.readableBytes() > trailerLength) {
                 valuePages.skipPage(); // Of a declared column.
             }
             SliceChecks.checkEqual("unread slice bytes", valueInput.readableBytes(), trailerLength);
             return decoded;
-        } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException | ArithmeticException | ZstdException | TierstreamException exception) {
+        } catch (IOException
+                | IllegalArgumentException
+                | IndexOutOfBoundsException
+                | ArithmeticException
+                | ZstdException
+                | TierstreamException exception) {
             throw createCorruptionError(slice, String.valueOf(exception.getMessage()), exception);
         }
     }
 
     /** {@code sectionInput} is the input of {@code valueColumn} if a shredded section follows that. */
     private static DecodedSlice readColumns(
-            Slice slice, ColumnReader columns, ColumnReader valueColumn, int startRowIndex, @Nullable ByteBuf sectionInput) throws IOException {
+            Slice slice,
+            ColumnReader columns,
+            ColumnReader valueColumn,
+            int startRowIndex,
+            @Nullable ByteBuf sectionInput)
+            throws IOException {
         columns.skipConstant();
         columns.skipConstant();
         long[] offsets = columns.readLongs(BuiltInColumns.EVENT_OFFSET);
@@ -130,7 +142,8 @@ public final class SliceReader {
         return new DecodedSlice(rowIndexes, offsets, keys, appendTimes, eventTimes, headers, values, startRowIndex);
     }
 
-    private static void rebuildValues(ValueRebuilder rebuilder, @Nullable Bytes[] keys, byte[] @Nullable [] values, int maxBytes) {
+    private static void rebuildValues(
+            ValueRebuilder rebuilder, @Nullable Bytes[] keys, byte[] @Nullable [] values, int maxBytes) {
         int keyNumber = 0;
         int remainingBytes = maxBytes;
         for (int rowIndex = 0; rowIndex < keys.length; rowIndex++) {

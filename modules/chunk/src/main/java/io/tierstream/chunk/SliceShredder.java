@@ -1,6 +1,5 @@
 package io.tierstream.chunk;
 
-import java.util.BitSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.chunk.shredding.ValueRebuilder;
@@ -13,8 +12,8 @@ import io.tierstream.protocol.template.TemplateTrainer;
 import io.tierstream.protocol.template.Trace;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,8 +114,11 @@ final class SliceShredder {
             return trace;
         }
         int length = values.getLength(rowIndex);
-        int frameLength = encoder.encodeValue(current.getTemplates(), Arrays.copyOf(value, length), frame, 0, MAX_VALUE_BYTES);
-        return frameLength >= 0 && decoder.decodeValue(current.getTemplates(), frame, frameLength, value, 0, length) ? decoder.getTrace() : null;
+        int frameLength =
+                encoder.encodeValue(current.getTemplates(), Arrays.copyOf(value, length), frame, 0, MAX_VALUE_BYTES);
+        return frameLength >= 0 && decoder.decodeValue(current.getTemplates(), frame, frameLength, value, 0, length)
+                ? decoder.getTrace()
+                : null;
     }
 
     /** Decodes the section as a reader does. Returns whether every rebuilt row has its exact bytes. */

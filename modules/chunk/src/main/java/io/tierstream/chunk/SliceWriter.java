@@ -1,17 +1,17 @@
 package io.tierstream.chunk;
 
-import io.tierstream.protocol.model.Storage;
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.apache.parquet.format.ColumnMetaData;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the slices of one chunk, and collects its footer. Not thread-safe. */
 final class SliceWriter {
@@ -48,7 +48,9 @@ final class SliceWriter {
         ByteBuf section = shredder != null && rows.isInKeyOrder() ? shredder.shredValues(rows.collectKeyIds()) : null;
         long byteOffset = output.getFileOffset();
         output.resetChecksum();
-        output.reserveBytes(Integer.BYTES).writeMedium(ChunkFormat.SLICE_MAGIC).writeByte(section == null ? ChunkFormat.VERSION : ChunkFormat.SHREDDED_VERSION);
+        output.reserveBytes(Integer.BYTES)
+                .writeMedium(ChunkFormat.SLICE_MAGIC)
+                .writeByte(section == null ? ChunkFormat.VERSION : ChunkFormat.SHREDDED_VERSION);
         long firstPageOffset = output.getFileOffset();
         List<PageIndex.Boundary> boundaries = new ArrayList<>();
         IntConsumer boundaryListener = rowIndex -> boundaries.add(new PageIndex.Boundary(
@@ -61,8 +63,10 @@ final class SliceWriter {
         if (section != null) {
             output.reserveBytes(section.readableBytes()).writeBytes(section);
         }
-        declaredColumns.forEach(column -> columns.add(column.writeValues(schema.columns().get(columns.size()), writer)));
-        declaredColumns.forEach(column -> columns.add(column.writeStatuses(schema.columns().get(columns.size()), writer)));
+        declaredColumns.forEach(
+                column -> columns.add(column.writeValues(schema.columns().get(columns.size()), writer)));
+        declaredColumns.forEach(
+                column -> columns.add(column.writeStatuses(schema.columns().get(columns.size()), writer)));
         footer.addRowGroup(firstPageOffset, input.getEventCount(), rows.isInKeyOrder(), columns);
         byte[] pageIndex = rows.isInKeyOrder() && section == null && boundaries.size() > 2
                 ? RecordCodec.encodeToArray(PageIndex.class, new PageIndex(boundaries))

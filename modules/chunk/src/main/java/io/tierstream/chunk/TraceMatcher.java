@@ -1,12 +1,9 @@
 package io.tierstream.chunk;
 
-import io.tierstream.protocol.template.Words;
 import io.tierstream.compression.Matches;
 import io.tierstream.protocol.template.Templates;
 import io.tierstream.protocol.template.Trace;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import io.tierstream.protocol.template.Words;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

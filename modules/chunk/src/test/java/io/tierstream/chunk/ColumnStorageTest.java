@@ -34,20 +34,23 @@ class ColumnStorageTest {
     @ValueSource(doubles = {0, 0.01, 0.3})
     void rebuildsAwkwardNumbersBetweenValuesThatAreNotJson(double awkwardProbability) {
         var generator = new JsonGenerator(random, awkwardProbability);
-        List<Bytes> keys = Stream.of(null, Bytes.EMPTY, Bytes.ofUtf8("a"), Bytes.ofUtf8("b")).toList();
+        List<Bytes> keys = Stream.of(null, Bytes.EMPTY, Bytes.ofUtf8("a"), Bytes.ofUtf8("b"))
+                .toList();
         List<SliceFixture> fixtures = IntStream.of(40_000, 1000, 10)
-                .mapToObj(count -> SliceFixture.create(count, index -> keys.get(random.nextInt(keys.size())), index -> switch (random.nextInt(100)) {
-                    case 0 -> null;
-                    case 1 -> SliceFixture.generateBytes(random, random.nextInt(30), 256);
-                    case 2 -> Bytes.ofUtf8("{\"long\":\"" + "x".repeat(random.nextInt(20_000)) + "\"}");
-                    default -> generator.generateValue();
-                }))
+                .mapToObj(count -> SliceFixture.create(
+                        count, index -> keys.get(random.nextInt(keys.size())), index -> switch (random.nextInt(100)) {
+                            case 0 -> null;
+                            case 1 -> SliceFixture.generateBytes(random, random.nextInt(30), 256);
+                            case 2 -> Bytes.ofUtf8("{\"long\":\"" + "x".repeat(random.nextInt(20_000)) + "\"}");
+                            default -> generator.generateValue();
+                        }))
                 .toList();
 
         EncodedChunk chunk = SliceFixture.writeChunk(CONFIG, fixtures);
 
         for (int index = 0; index < fixtures.size(); index++) {
-            assertThat(SliceFixture.decodeEvents(chunk, index)).isEqualTo(fixtures.get(index).events());
+            assertThat(SliceFixture.decodeEvents(chunk, index))
+                    .isEqualTo(fixtures.get(index).events());
         }
         assertThat(getVersion(chunk, 0)).isEqualTo(ChunkFormat.SHREDDED_VERSION);
         assertThat(getVersion(chunk, 2)).isEqualTo(ChunkFormat.VERSION);
@@ -64,23 +67,34 @@ class ColumnStorageTest {
     @Test
     void keepsRowsThatAreSmallerThanTheirColumns() {
         // Three members repeat one random number, which only a match finder notices.
-        List<SliceFixture> fixtures = List.of(SliceFixture.create(3000, index -> null, index -> Bytes.ofUtf8("{\"a\":\"%1$s\",\"b\":\"%1$s\",\"c\":\"%1$s\"}"
-                .formatted(HexFormat.of().formatHex(SliceFixture.generateBytes(random, 24, 256).getArray())))));
+        List<SliceFixture> fixtures = List.of(SliceFixture.create(
+                3000,
+                index -> null,
+                index -> Bytes.ofUtf8("{\"a\":\"%1$s\",\"b\":\"%1$s\",\"c\":\"%1$s\"}"
+                        .formatted(HexFormat.of()
+                                .formatHex(SliceFixture.generateBytes(random, 24, 256)
+                                        .getArray())))));
 
-        assertThat(SliceFixture.writeChunk(CONFIG, fixtures).content()).isEqualTo(SliceFixture.writeChunk(fixtures).content());
+        assertThat(SliceFixture.writeChunk(CONFIG, fixtures).content())
+                .isEqualTo(SliceFixture.writeChunk(fixtures).content());
     }
 
     @Test
     void showsSqlTheDeclaredColumnsAndOnlyTheValuesThatItDoesNotRebuild(@TempDir Path directory) throws Exception {
         var generator = new TelemetryGenerator(10);
-        SliceFixture fixture = SliceFixture.create(1000, index -> TelemetryGenerator.createKey(index % 10),
+        SliceFixture fixture = SliceFixture.create(
+                1000,
+                index -> TelemetryGenerator.createKey(index % 10),
                 index -> index == 500 ? Bytes.ofUtf8("text") : generator.generateStatusReport(index % 10));
-        StreamConfig config = CONFIG.withColumns(List.of(DeclaredColumn.parseDeclaration("truck:long=/truck")), Storage.COLUMNS);
+        StreamConfig config =
+                CONFIG.withColumns(List.of(DeclaredColumn.parseDeclaration("truck:long=/truck")), Storage.COLUMNS);
         EncodedChunk chunk = SliceFixture.writeChunk(config, List.of(fixture));
         Path file = Files.write(directory.resolve("chunk.parquet"), ByteBufUtil.getBytes(chunk.content()));
 
         try (var duckDb = new DuckDb()) {
-            assertThat(duckDb.queryStrings("SELECT concat_ws(' ', decode_status.truck, count(*), sum(truck), max(decode(value))) FROM '%s' GROUP BY decode_status.truck".formatted(file)))
+            assertThat(duckDb.queryStrings(
+                            "SELECT concat_ws(' ', decode_status.truck, count(*), sum(truck), max(decode(value))) FROM '%s' GROUP BY decode_status.truck"
+                                    .formatted(file)))
                     .containsExactlyInAnyOrder("ok 999 4500", "invalid_json 1 text");
         }
         assertThat(SliceFixture.decodeEvents(chunk, 0)).isEqualTo(fixture.events());
@@ -94,7 +108,8 @@ class ColumnStorageTest {
         for (int trial = 0; trial < 1000; trial++) {
             ByteBuf bytes = SliceFixture.getSliceBytes(chunk, 0).copy();
             bytes.setByte(random.nextInt(bytes.readableBytes()), random.nextInt());
-            Slice slice = chunk.slices().get(0).withByteRange(0, bytes.readableBytes(), Checksums.computeChecksum(bytes));
+            Slice slice =
+                    chunk.slices().get(0).withByteRange(0, bytes.readableBytes(), Checksums.computeChecksum(bytes));
             try {
                 SliceReader.decodeSlice(slice, bytes);
             } catch (TierstreamException exception) {
@@ -107,7 +122,10 @@ class ColumnStorageTest {
 
     private static SliceFixture createTelemetry(int eventCount) {
         var generator = new TelemetryGenerator(10);
-        return SliceFixture.create(eventCount, index -> TelemetryGenerator.createKey(index % 10), index -> generator.generateStatusReport(index % 10));
+        return SliceFixture.create(
+                eventCount,
+                index -> TelemetryGenerator.createKey(index % 10),
+                index -> generator.generateStatusReport(index % 10));
     }
 
     private static int getVersion(EncodedChunk chunk, int sliceIndex) {

@@ -2,7 +2,6 @@ package io.tierstream.chunk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierstream.protocol.model.Storage;
 import com.github.luben.zstd.Zstd;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -14,6 +13,7 @@ import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.template.TemplateTrainer;
 import java.util.Arrays;

@@ -31,7 +31,10 @@ final class DecimalFormats {
     private DecimalFormats() {}
 
     static long createFormat(int minDigitCount, int omittedCount, boolean negativeZero, long separators) {
-        return minDigitCount | (long) omittedCount << COUNT_BITS | (negativeZero ? NEGATIVE_ZERO : 0) | separators << SEPARATORS_SHIFT;
+        return minDigitCount
+                | (long) omittedCount << COUNT_BITS
+                | (negativeZero ? NEGATIVE_ZERO : 0)
+                | separators << SEPARATORS_SHIFT;
     }
 
     static long createSeparator(int followingDigitCount, int character) {
@@ -61,10 +64,12 @@ final class DecimalFormats {
         output[index] = '-';
         int digitsIndex = index + (int) (number >>> 63);
         if ((format & UNCOMMON_BITS) != 0 || magnitude >= 100_000_000) {
-            return printDigits(magnitude, format, output, (format & NEGATIVE_ZERO) != 0 && number == 0 ? index + 1 : digitsIndex);
+            return printDigits(
+                    magnitude, format, output, (format & NEGATIVE_ZERO) != 0 && number == 0 ? index + 1 : digitsIndex);
         }
         long digits = splitDigits((int) magnitude);
-        int digitCount = Long.BYTES - (Long.numberOfTrailingZeros(digits | 1L << -Byte.SIZE * getMinDigitCount(format)) >>> 3);
+        int digitCount =
+                Long.BYTES - (Long.numberOfTrailingZeros(digits | 1L << -Byte.SIZE * getMinDigitCount(format)) >>> 3);
         Words.setWord(output, digitsIndex, (digits + ZEROS) >>> -Byte.SIZE * digitCount);
         int scale = getScale(getSeparators(format));
         int separatorIndex = digitsIndex + digitCount - scale;
@@ -89,7 +94,9 @@ final class DecimalFormats {
         }
         digitCount = Math.max(digitCount, getMinDigitCount(format));
         long separators = getSeparators(format);
-        int endIndex = index + digitCount + (Long.SIZE - Long.numberOfLeadingZeros(separators) + SEPARATOR_BITS - 1) / SEPARATOR_BITS;
+        int endIndex = index
+                + digitCount
+                + (Long.SIZE - Long.numberOfLeadingZeros(separators) + SEPARATOR_BITS - 1) / SEPARATOR_BITS;
         int nextIndex = endIndex;
         long rest = magnitude;
         for (int count = 1; count <= digitCount; count++, rest /= 10) {

@@ -10,7 +10,9 @@ import java.util.stream.LongStream;
  * formats rarely change and the integers of {@code 1.5} and {@code 1.52} are near. Not thread-safe.
  */
 final class DecimalParser {
-    private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> 10 * power).limit(MAX_DIGIT_COUNT + 1).toArray();
+    private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> 10 * power)
+            .limit(MAX_DIGIT_COUNT + 1)
+            .toArray();
 
     private long format = DecimalFormats.createFormat(1, 0, false, 0);
     private long number;
@@ -39,10 +41,13 @@ final class DecimalParser {
             int digit = text[index] - '0';
             if (digit >= 0 && digit <= 9 && digitCount < MAX_DIGIT_COUNT) {
                 magnitude += digit * POWERS_OF_TEN[digitCount++];
-            } else if ((digit >= 0 && digit <= 9) || digitCount == leftmostScale || separatorCount == DecimalFormats.MAX_SEPARATOR_COUNT) {
+            } else if ((digit >= 0 && digit <= 9)
+                    || digitCount == leftmostScale
+                    || separatorCount == DecimalFormats.MAX_SEPARATOR_COUNT) {
                 return false;
             } else {
-                separators |= DecimalFormats.createSeparator(digitCount, text[index]) << (SEPARATOR_BITS * separatorCount++);
+                separators |=
+                        DecimalFormats.createSeparator(digitCount, text[index]) << (SEPARATOR_BITS * separatorCount++);
                 leftmostScale = digitCount;
             }
         }
@@ -56,7 +61,9 @@ final class DecimalParser {
         number = signLength > 0 ? -magnitude : magnitude;
         if (exactFormat != format) {
             boolean plainNumber = !padded && !negativeZero && separators == createPoint(leftmostScale);
-            format = plainNumber ? fitNumber(digitCount, leftmostScale, exactFormat) : fitPadding(digitCount, padded, exactFormat);
+            format = plainNumber
+                    ? fitNumber(digitCount, leftmostScale, exactFormat)
+                    : fitPadding(digitCount, padded, exactFormat);
         }
         return true;
     }
@@ -71,7 +78,8 @@ final class DecimalParser {
     private long fitNumber(int digitCount, int scale, long exactFormat) {
         int earlierScale = DecimalFormats.getScale(DecimalFormats.getSeparators(format));
         int newScale = Math.max(scale, earlierScale);
-        if (DecimalFormats.getSeparators(format) != createPoint(earlierScale) || digitCount + newScale - scale > MAX_DIGIT_COUNT) {
+        if (DecimalFormats.getSeparators(format) != createPoint(earlierScale)
+                || digitCount + newScale - scale > MAX_DIGIT_COUNT) {
             return exactFormat;
         } else if (newScale == 0) {
             return fitPadding(digitCount, false, exactFormat);

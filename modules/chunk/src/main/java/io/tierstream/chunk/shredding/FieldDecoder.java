@@ -2,8 +2,8 @@ package io.tierstream.chunk.shredding;
 
 import static io.tierstream.chunk.shredding.FieldEncoder.HEX_GROUP_DIGITS;
 
-import io.tierstream.protocol.template.Words;
 import io.tierstream.protocol.template.Edge;
+import io.tierstream.protocol.template.Words;
 import java.util.stream.Stream;
 
 /** Prints the fields of a {@link FieldEncoder} in order. Not thread-safe. */
@@ -18,7 +18,9 @@ final class FieldDecoder {
     FieldDecoder(Edge.Kind kind, StreamInput input) {
         decimal = kind == Edge.Kind.DECIMAL;
         formats = new IntegerDecoder(input);
-        numbers = Stream.generate(() -> new IntegerDecoder(input)).limit(FieldEncoder.countNumberColumns(kind)).toArray(IntegerDecoder[]::new);
+        numbers = Stream.generate(() -> new IntegerDecoder(input))
+                .limit(FieldEncoder.countNumberColumns(kind))
+                .toArray(IntegerDecoder[]::new);
         texts = input.readStream();
     }
 
@@ -35,10 +37,14 @@ final class FieldDecoder {
 
     private int printHex(int length, int keyNumber, byte[] output, int index) {
         for (int offset = 0; offset < length; offset += HEX_GROUP_DIGITS) {
-            long number = numbers[offset / HEX_GROUP_DIGITS].readEntry(keyNumber) << 4 * Math.max(0, offset + HEX_GROUP_DIGITS - length);
+            long number = numbers[offset / HEX_GROUP_DIGITS].readEntry(keyNumber)
+                    << 4 * Math.max(0, offset + HEX_GROUP_DIGITS - length);
             long shorts = (number | number << 16) & 0x0000ffff0000ffffL;
             long bytes = (shorts | shorts << 8) & 0x00ff00ff00ff00ffL;
-            Words.setWord(output, index + offset, Words.formatHex(Long.reverseBytes((bytes | bytes << 4) & Words.LOW_NIBBLES)));
+            Words.setWord(
+                    output,
+                    index + offset,
+                    Words.formatHex(Long.reverseBytes((bytes | bytes << 4) & Words.LOW_NIBBLES)));
         }
         return index + length;
     }

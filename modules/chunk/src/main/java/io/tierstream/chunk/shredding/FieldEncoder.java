@@ -1,9 +1,9 @@
 package io.tierstream.chunk.shredding;
 
-import io.tierstream.protocol.template.Words;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.template.Edge;
+import io.tierstream.protocol.template.Words;
 import java.util.Arrays;
 import java.util.stream.Stream;
 
@@ -30,7 +30,9 @@ final class FieldEncoder {
 
     FieldEncoder(Edge.Kind kind) {
         this.kind = kind;
-        numbers = Stream.generate(IntegerEncoder::new).limit(countNumberColumns(kind)).toArray(IntegerEncoder[]::new);
+        numbers = Stream.generate(IntegerEncoder::new)
+                .limit(countNumberColumns(kind))
+                .toArray(IntegerEncoder[]::new);
     }
 
     static int countNumberColumns(Edge.Kind kind) {
@@ -49,7 +51,8 @@ final class FieldEncoder {
         } else if (kind == Edge.Kind.HEX && length > 0 && length <= HEX_GROUP_DIGITS * MAX_HEX_GROUP_COUNT) {
             formats.addEntry(length, keyNumber);
             for (int index = startIndex, group = 0; index < endIndex; index += HEX_GROUP_DIGITS) {
-                long number = parseHex(Words.getWord(value, index)) >>> 4 * Math.max(0, index + HEX_GROUP_DIGITS - endIndex);
+                long number =
+                        parseHex(Words.getWord(value, index)) >>> 4 * Math.max(0, index + HEX_GROUP_DIGITS - endIndex);
                 numbers[group++].addEntry(number, keyNumber);
             }
         } else if (Arrays.equals(value, startIndex, endIndex, texts.array(), lastTextIndex, texts.writerIndex())) {

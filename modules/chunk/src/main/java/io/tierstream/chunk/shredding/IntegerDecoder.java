@@ -40,7 +40,9 @@ final class IntegerDecoder {
         boolean first = keyNumber != lastKeyNumber;
         lastKeyNumber = keyNumber;
         int symbol = Byte.toUnsignedInt(first ? firstSymbols[firstCount++] : laterSymbols[laterCount++]);
-        long predicted = first ? previous & firstPredictor.valueMask : (previous & laterPredictor.valueMask) + (slope & laterPredictor.slopeMask);
+        long predicted = first
+                ? previous & firstPredictor.valueMask
+                : (previous & laterPredictor.valueMask) + (slope & laterPredictor.slopeMask);
         long value = predicted + Residuals.combineResidual(symbol, readBits(Residuals.getBitCount(symbol)));
         slope = first ? 0 : value - previous;
         previous = value;

@@ -1,8 +1,8 @@
 package io.tierstream.chunk.shredding;
 
-import io.tierstream.protocol.template.Words;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.template.Words;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.Arrays;
 
@@ -73,7 +73,8 @@ final class IntegerEncoder {
             for (int index = 0; index < Math.min(count, SAMPLE_COUNT); index++) {
                 boolean first = keyStarts[index];
                 long predicted = (previous & predictor.valueMask) + (first ? 0 : slope & predictor.slopeMask);
-                symbolCounts[(first ? 0 : Residuals.SYMBOL_COUNT) + Residuals.computeSymbol(values[index] - predicted)]++;
+                symbolCounts[
+                        (first ? 0 : Residuals.SYMBOL_COUNT) + Residuals.computeSymbol(values[index] - predicted)]++;
                 slope = first ? 0 : values[index] - previous;
                 previous = values[index];
             }
@@ -106,7 +107,8 @@ final class IntegerEncoder {
         return StrictMath.log(number) / StrictMath.log(2);
     }
 
-    private void writeResiduals(Predictor firstPredictor, Predictor laterPredictor, StreamOutput output, Workspace workspace) {
+    private void writeResiduals(
+            Predictor firstPredictor, Predictor laterPredictor, StreamOutput output, Workspace workspace) {
         workspace.firstSymbols = ByteArrays.grow(workspace.firstSymbols, count, 0);
         workspace.laterSymbols = ByteArrays.grow(workspace.laterSymbols, count, 0);
         workspace.lowBits = ByteArrays.grow(workspace.lowBits, (count + 2) * Long.BYTES, 0);
@@ -120,7 +122,10 @@ final class IntegerEncoder {
         for (int index = 0; index < count; index++) {
             long value = values[index];
             boolean first = keyStarts[index];
-            long residual = value - (first ? previous & firstPredictor.valueMask : (previous & laterPredictor.valueMask) + (slope & laterPredictor.slopeMask));
+            long residual = value
+                    - (first
+                            ? previous & firstPredictor.valueMask
+                            : (previous & laterPredictor.valueMask) + (slope & laterPredictor.slopeMask));
             int symbol = Residuals.computeSymbol(residual);
             if (first) {
                 workspace.firstSymbols[firstCount++] = (byte) symbol;

@@ -55,7 +55,8 @@ final class StreamInput implements AutoCloseable {
 
     private int reserveBytes(long length) {
         if (length < 0 || length > remainingBytes) {
-            throw new IllegalArgumentException("stream length=%d is outside the range [0, %d]".formatted(length, remainingBytes));
+            throw new IllegalArgumentException(
+                    "stream length=%d is outside the range [0, %d]".formatted(length, remainingBytes));
         }
         remainingBytes -= (int) length;
         return (int) length;

@@ -1,11 +1,11 @@
 package io.tierstream.chunk.shredding;
 
-import io.tierstream.protocol.template.Words;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.template.Edge;
 import io.tierstream.protocol.template.Templates;
+import io.tierstream.protocol.template.Words;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,7 +26,8 @@ public final class ValueRebuilder {
     private record State(IntegerDecoder choices, Step[] steps) {}
 
     /** {@code constant} is padded to whole words, and {@code targetState} is negative at the end of a value. */
-    private record Step(byte[] constant, int constantLength, @Nullable FieldDecoder field, int targetState) {}
+    private record Step(
+            byte[] constant, int constantLength, @Nullable FieldDecoder field, int targetState) {}
 
     /** Consumes a section from {@code input}, and keeps no reference to it. */
     public ValueRebuilder(ByteBuf input) {
@@ -35,7 +36,9 @@ public final class ValueRebuilder {
             Templates templates = Templates.parse(Bytes.wrap(streams.readStream()));
             var layout = new TemplateLayout(templates);
             rebuiltFlags = new IntegerDecoder(streams);
-            List<IntegerDecoder> choices = Stream.generate(() -> new IntegerDecoder(streams)).limit(layout.getStateCount()).toList();
+            List<IntegerDecoder> choices = Stream.generate(() -> new IntegerDecoder(streams))
+                    .limit(layout.getStateCount())
+                    .toList();
             List<FieldDecoder> fields = new ArrayList<>();
             layout.getFieldKinds().forEach(kind -> fields.add(new FieldDecoder(kind, streams)));
             states = new State[layout.getStateCount()];

@@ -32,7 +32,9 @@ public final class ValueShredder {
         templates = Templates.parse(dictionary);
         layout = new TemplateLayout(templates);
         output = new StreamOutput(compressor);
-        choices = Stream.generate(IntegerEncoder::new).limit(layout.getStateCount()).toArray(IntegerEncoder[]::new);
+        choices = Stream.generate(IntegerEncoder::new)
+                .limit(layout.getStateCount())
+                .toArray(IntegerEncoder[]::new);
         fields = layout.getFieldKinds().stream().map(FieldEncoder::new).toArray(FieldEncoder[]::new);
     }
 
@@ -61,7 +63,8 @@ public final class ValueShredder {
             }
             int fieldIndex = layout.getFieldIndex(edge.getIndex());
             if (fieldIndex != TemplateLayout.NO_FIELD) {
-                fields[fieldIndex].addField(value, index + edge.getConstantLength(), trace.getEndOffset(step), keyNumber);
+                fields[fieldIndex].addField(
+                        value, index + edge.getConstantLength(), trace.getEndOffset(step), keyNumber);
             }
             index = trace.getEndOffset(step);
         }

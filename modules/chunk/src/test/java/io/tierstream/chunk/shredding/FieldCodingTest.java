@@ -19,13 +19,16 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class FieldCodingTest {
-    private final StreamOutput output = new StreamOutput(stream -> Unpooled.wrappedBuffer(Zstd.compress(ByteBufUtil.getBytes(stream))));
+    private final StreamOutput output =
+            new StreamOutput(stream -> Unpooled.wrappedBuffer(Zstd.compress(ByteBufUtil.getBytes(stream))));
 
     @Property(tries = 100, seed = "1")
     void returnsIntegersOfEveryMagnitude(@ForAll long seed) {
         var random = new Random(seed);
         int minShift = random.nextInt(Long.SIZE);
-        long[] values = random.longs(random.nextInt(2000)).map(value -> value >> random.nextInt(minShift, Long.SIZE)).toArray();
+        long[] values = random.longs(random.nextInt(2000))
+                .map(value -> value >> random.nextInt(minShift, Long.SIZE))
+                .toArray();
         for (int order = random.nextInt(3); order > 0; order--) {
             Arrays.parallelPrefix(values, Long::sum);
         }
@@ -47,7 +50,8 @@ class FieldCodingTest {
     @Property(tries = 300, seed = "2")
     void returnsAnyTextOfAFieldAfterAnyOther(@ForAll long seed) {
         var random = new Random(seed);
-        Edge.Kind kind = List.of(Edge.Kind.DECIMAL, Edge.Kind.DECIMAL, Edge.Kind.HEX, Edge.Kind.TEXT).get(random.nextInt(4));
+        Edge.Kind kind = List.of(Edge.Kind.DECIMAL, Edge.Kind.DECIMAL, Edge.Kind.HEX, Edge.Kind.TEXT)
+                .get(random.nextInt(4));
         String alphabet = kind == Edge.Kind.DECIMAL
                 ? List.of("0000123456789.", "0001.-", "00123456789-./:;<").get(random.nextInt(3))
                 : "0123456789abcdef";
@@ -69,16 +73,23 @@ class FieldCodingTest {
 
     private static List<Long> parseTexts(String... texts) {
         var parser = new DecimalParser();
-        return Stream.of(texts).map(text -> {
-                    assertThat(parser.parseText(text.getBytes(US_ASCII), 0, text.length())).isTrue();
+        return Stream.of(texts)
+                .map(text -> {
+                    assertThat(parser.parseText(text.getBytes(US_ASCII), 0, text.length()))
+                            .isTrue();
                     return parser.getNumber();
-                }).toList();
+                })
+                .toList();
     }
 
     private List<String> passThroughColumns(Edge.Kind kind, List<String> texts) {
         var encoder = new FieldEncoder(kind);
         for (int index = 0; index < texts.size(); index++) {
-            encoder.addField((":" + texts.get(index) + ",\"next\":1").getBytes(US_ASCII), 1, 1 + texts.get(index).length(), index / 3);
+            encoder.addField(
+                    (":" + texts.get(index) + ",\"next\":1").getBytes(US_ASCII),
+                    1,
+                    1 + texts.get(index).length(),
+                    index / 3);
         }
         encoder.drainTo(output, new IntegerEncoder.Workspace());
         try (StreamInput input = openInput()) {
