@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchWriter {
     private static final int MAX_QUEUED_BATCH_COUNT = 16;
+
+    /**
+     * A write costs about six thread wake-ups whatever its size. So after a faster one, a partial batch waits for the rest of this
+     * interval, but no longer than that write took. See {@code journal/commit-latency.md}.
+     */
+    private static final long WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** An entry to write. The writer copies {@code content} and does not take ownership of it. */
     record Entry(int containerId, long writerEpoch, long index, long commitIndex, int checksum, ByteBuf content) {}
@@ -52,6 +59,8 @@ final class BatchWriter {
     private final Deque<ByteBuf> spareBuffers = new ArrayDeque<>();
     private @Nullable DataFile activeFile;
     private @Nullable Batch openBatch;
+    private long writeStartNanos;
+    private long nextWriteNanos;
     private boolean writeScheduled;
     private boolean closed;
 
@@ -65,6 +74,7 @@ final class BatchWriter {
         this.pool = pool;
         this.entryIndex = entryIndex;
         this.onSynced = onSynced;
+        this.nextWriteNanos = loop.getNanos();
     }
 
     /** Continues the file that was active before a restart, so that repeated restarts use no space. */
@@ -103,13 +113,25 @@ final class BatchWriter {
             offset += length;
         } while (offset < entryLength);
         batch.callbacks.add(callback);
+        scheduleWrite();
+    }
+
+    /** Submits the full batches now, and the partial one after the present input and {@link #nextWriteNanos}. */
+    private void scheduleWrite() {
         submitFinishedBatches();
-        if (submittedBatches.isEmpty() && !writeScheduled) {
-            writeScheduled = true;
-            loop.execute(() -> {
-                writeScheduled = false;
-                startWrite();
-            });
+        if (openBatch == null || !submittedBatches.isEmpty() || writeScheduled) {
+            return;
+        }
+        writeScheduled = true;
+        Runnable task = () -> {
+            writeScheduled = false;
+            startWrite();
+        };
+        long delayNanos = nextWriteNanos - loop.getNanos();
+        if (delayNanos > 0) {
+            loop.schedule(delayNanos, task);
+        } else {
+            loop.execute(task);
         }
     }
 
@@ -203,6 +225,9 @@ final class BatchWriter {
                             && submittedBatches.getLast().file.fileIndex != batch.file.fileIndex)) {
                 return;
             }
+            if (submittedBatches.isEmpty()) {
+                writeStartNanos = loop.getNanos();
+            }
             submittedBatches.add(finishedBatches.remove());
             disk.writeInOrder(
                     List.of(
@@ -217,7 +242,14 @@ final class BatchWriter {
             return;
         }
         submittedBatches.remove();
-        startWrite();
+        long nowNanos = loop.getNanos();
+        long durationNanos = nowNanos - writeStartNanos;
+        nextWriteNanos = nowNanos + Math.min(durationNanos, WRITE_INTERVAL_NANOS - durationNanos);
+        if (durationNanos < WRITE_INTERVAL_NANOS) {
+            scheduleWrite();
+        } else {
+            startWrite();
+        }
         batch.file.syncedBytes = batch.position + batch.buffer.readableBytes();
         if (spareBuffers.size() < MAX_QUEUED_BATCH_COUNT) {
             spareBuffers.push(batch.buffer);
