@@ -36,8 +36,8 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
 
-    /** The replica writes a batch, a footer and its manifest concurrently. */
-    private static final int WRITE_THREAD_COUNT = 3;
+    /** The replica writes a batch, a sync mark, a footer and its manifest concurrently. */
+    private static final int WRITE_THREAD_COUNT = 4;
 
     /** The entries of one log are scattered, so a recovery makes many small reads, and waits for their latency. */
     private static final int READ_THREAD_COUNT = 16;

@@ -225,16 +225,31 @@ final class BatchWriter {
                             && submittedBatches.getLast().file.fileIndex != batch.file.fileIndex)) {
                 return;
             }
-            if (submittedBatches.isEmpty()) {
-                writeStartNanos = loop.getNanos();
-            }
             submittedBatches.add(finishedBatches.remove());
-            disk.writeInOrder(
-                    List.of(
-                            new Write(batch.file.name, batch.position, batch.buffer.retainedSlice()),
-                            SyncMarks.createMark(disk, batch.file, batch.position + batch.buffer.readableBytes())),
-                    () -> completeWrite(batch));
+            submitBatch(batch);
         }
+    }
+
+    /**
+     * On an idle disk, the mark follows its batch without a pass through the loop. Under a backlog, it overlaps the next batch.
+     * Either way it is written after its batch and after all earlier marks.
+     */
+    private void submitBatch(Batch batch) {
+        var data = new Write(batch.file.name, batch.position, batch.buffer.retainedSlice());
+        if (submittedBatches.size() == 1) {
+            writeStartNanos = loop.getNanos();
+            disk.writeInOrder(List.of(data, createMark(batch)), () -> completeWrite(batch));
+            return;
+        }
+        disk.writeInOrder(List.of(data), () -> {
+            if (!closed) {
+                disk.writeInOrder(List.of(createMark(batch)), () -> completeWrite(batch));
+            }
+        });
+    }
+
+    private Write createMark(Batch batch) {
+        return SyncMarks.createMark(disk, batch.file, batch.position + batch.buffer.readableBytes());
     }
 
     private void completeWrite(Batch batch) {

@@ -1,6 +1,7 @@
 package io.tierstream.journal.replica;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.protocol.codec.Checksums;
@@ -19,6 +20,7 @@ import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.Disk.FileInfo;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.testkit.RecordingHandler;
@@ -83,6 +85,21 @@ final class ReplicaFixture {
         byte[] bytes = new byte[length];
         new SplittableRandom(index).nextBytes(bytes);
         return Unpooled.wrappedBuffer(bytes);
+    }
+
+    /** Corrupts one of the stored bytes of {@link #createContent}. The entry may be split among batches and files. */
+    void flipBitOfEntry(long index, int length) {
+        ByteBuf content = createContent(index, length);
+        for (ByteBuf pattern : List.of(content.slice(length - 8, 8), content.slice(0, 8))) {
+            for (FileInfo file : disk.listFiles()) {
+                int position = ByteBufUtil.indexOf(pattern, Unpooled.wrappedBuffer(disk.getContent(file.name())));
+                if (position >= 0) {
+                    disk.flipBit(file.name(), position);
+                    return;
+                }
+            }
+        }
+        throw new AssertionError("no file has the entry with index=" + index);
     }
 
     /** Cuts the power, and starts the next incarnation. */

@@ -27,6 +27,8 @@ import io.tierstream.testkit.Latency;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicaProtocolTest {
     private final ReplicaFixture fixture = new ReplicaFixture(1);
@@ -42,6 +44,25 @@ class ReplicaProtocolTest {
         assertThat(session.getStatus().syncedEndIndex()).isZero();
         fixture.world.runFor(Duration.ofMillis(30));
         assertThat(session.getStatus().syncedEndIndex()).isEqualTo(30);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, 200", "400, 1000", "2000, 4000"})
+    void pausesAfterAFastWriteForAtMostItsDuration(int writeMicros, int expectedIntervalMicros) {
+        Duration writeDuration = Duration.ofNanos(1000L * writeMicros);
+        fixture.disk.setLatency(Latency.between(writeDuration, writeDuration));
+        fixture.world.getNetwork().setLatency(Latency.between(Duration.ofNanos(1000), Duration.ofNanos(1000)));
+        int initialCount = session.handler.getMessages(SessionStatus.class).size();
+        int entryCount = 1000;
+        int gapMicros = expectedIntervalMicros / 10;
+        for (int index = 0; index < entryCount; index++) {
+            session.sendEntry(index, 1);
+            fixture.world.runFor(Duration.ofNanos(1000L * gapMicros));
+        }
+        session.awaitSync(entryCount);
+
+        assertThat(session.handler.getMessages(SessionStatus.class).size() - initialCount)
+                .isBetween(70, 125);
     }
 
     @Test

@@ -17,6 +17,7 @@ import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,6 +147,34 @@ class ReplicaRestartTest {
                         .as("entryCount=%d offset=%d: %s", entryCount, offset, inventory)
                         .isTrue();
             }
+        }
+    }
+
+    /** Entries of varied sizes arrive during writes, so that marks both follow their batches directly and overlap later ones. */
+    @Test
+    void damageToTheLastAcknowledgedEntryOfABacklogIsReportedAfterAPowerLossAtAnyTime() {
+        for (long seed = 0; seed < 300; seed++) {
+            var damaged = new ReplicaFixture(seed);
+            Session damagedSession = damaged.openSession(0, 1);
+            var random = new SplittableRandom(seed);
+            int[] lengths = random.ints(20, 100, 3_000).toArray();
+            int entryCount = random.nextInt(1, lengths.length);
+            for (int index = 0; index < entryCount; index++) {
+                damagedSession.sendEntry(index, lengths[index]);
+                damaged.world.runFor(Duration.ofNanos(random.nextLong(1_000_000)));
+            }
+            damagedSession.awaitSync(random.nextInt(entryCount) + 1);
+            damaged.process.losePower();
+            int lastIndex = (int) damagedSession.getStatus().syncedEndIndex() - 1;
+            damaged.flipBitOfEntry(lastIndex, lengths[lastIndex]);
+            damaged.restart();
+
+            assertThat(damaged.readEntry(2, lastIndex)).isInstanceOf(Failure.class);
+            Inventory inventory = damaged.fenceContainer(2);
+            assertThat(inventory.knownIncarnations().isEmpty()
+                            || inventory.epochs().stream().anyMatch(epoch -> epoch.damagedEndIndex() > lastIndex))
+                    .as("seed=%d lastIndex=%d: %s", seed, lastIndex, inventory)
+                    .isTrue();
         }
     }
 
