@@ -40,6 +40,7 @@ public final class BackgroundThreads {
         if (!System.getProperty("os.name").equals("Linux")) {
             return;
         }
+        TimeSlice.DEFAULT.applyToCurrentThread();
         MethodHandle getPriority = findFunction("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
         MethodHandle setPriority =
                 findFunction("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
