@@ -96,7 +96,8 @@ public enum TimeSlice {
                 Linker.Option.firstVariadicArg(1));
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-            long result = (long) systemCall.invokeExact(number + 1, (long) threadId, attributes, attributes.byteSize(), 0L);
+            long result =
+                    (long) systemCall.invokeExact(number + 1, (long) threadId, attributes, attributes.byteSize(), 0L);
             if (result == 0 && attributes.get(JAVA_INT, POLICY_OFFSET) == SCHED_OTHER) {
                 attributes.set(JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
                 result = (long) systemCall.invokeExact((long) number, (long) threadId, attributes, 0L, 0L);

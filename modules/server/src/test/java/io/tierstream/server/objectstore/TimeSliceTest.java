@@ -78,7 +78,8 @@ class TimeSliceTest {
     private static long readField(Path thread, String name) throws IOException {
         return Files.readAllLines(thread.resolve("sched")).stream()
                 .filter(line -> line.startsWith(name + " "))
-                .mapToLong(line -> Long.parseLong(line.substring(line.indexOf(':') + 1).strip()))
+                .mapToLong(line ->
+                        Long.parseLong(line.substring(line.indexOf(':') + 1).strip()))
                 .findFirst()
                 .orElseThrow();
     }
