@@ -1,6 +1,7 @@
 package io.tierstream.protocol.template;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** One step of {@link Templates}: a constant, and then at most one field. Immutable once its templates are constructed. */
 public final class Edge {
@@ -41,6 +42,10 @@ public final class Edge {
     /** The edges that leave the target state, in the order in which an encoder tries them. */
     Edge[] successors = {};
 
+    /** The only successor, if that is a {@code DECIMAL} edge with a constant of at most {@link #HEAD_BYTES}. */
+    @Nullable
+    Edge nextNumber;
+
     Edge(int index, int sourceState, Transition transition) {
         this.index = index;
         this.sourceState = sourceState;
@@ -54,6 +59,12 @@ public final class Edge {
         firstMask = Words.createMask(length);
         secondMask = Words.createMask(length - Long.BYTES);
         thirdMask = Words.createMask(length - 2 * Long.BYTES);
+    }
+
+    void setSuccessors(Edge[] edges) {
+        successors = edges;
+        boolean simple = edges.length == 1 && edges[0].kind == Kind.DECIMAL && edges[0].length <= HEAD_BYTES;
+        nextNumber = simple ? edges[0] : null;
     }
 
     /** Returns the index for {@link Templates#getEdge}. */

@@ -41,6 +41,7 @@ public final class TemplateEncoder {
     private final byte[] symbols;
     private final byte[] text;
     private final Choice lastChoice = new Choice();
+    private int inputIndex;
     private int symbolCount;
     private int textLength;
 
@@ -93,67 +94,84 @@ public final class TemplateEncoder {
      * keeps the time linear.
      */
     private boolean findPath(Templates templates, int valueLength) {
-        byte[] input = this.input;
-        byte[] symbols = this.symbols;
         Edge[] candidates = templates.firstEdges;
         int selector = 0;
-        int index = 0;
-        int symbolIndex = 0;
+        inputIndex = 0;
+        symbolCount = 0;
         textLength = 0;
         lastChoice.candidates = null;
         while (true) {
-            Edge edge = candidates[selector];
-            int fieldIndex = index + edge.length;
-            if (fieldIndex <= valueLength && matchesConstant(edge, input, index)) {
-                int fieldSymbolIndex =
-                        candidates.length > 1 ? writeNumber(symbols, symbolIndex, selector) : symbolIndex;
-                int earlierTextLength = textLength;
-                int fieldLength;
-                long digits = getWord(input, fieldIndex) - DECIMAL_BASE;
-                int digitCount = countZeroBytes(digits & ~LOW_NIBBLES);
-                if (edge.kind == Edge.Kind.DECIMAL && digitCount > 0 && digitCount < Long.BYTES) {
-                    setWord(symbols, fieldSymbolIndex, digits << Byte.SIZE | digitCount);
-                    fieldLength = digitCount;
-                    fieldSymbolIndex += 1 + digitCount;
-                } else if (edge.kind == Edge.Kind.END && fieldIndex == valueLength) {
-                    symbolCount = fieldSymbolIndex;
-                    return true;
-                } else {
-                    symbolCount = fieldSymbolIndex;
-                    fieldLength = writeField(edge.kind, fieldIndex);
-                    fieldSymbolIndex = symbolCount;
+            Edge edge = candidates[selector++];
+            int startIndex = inputIndex;
+            int startSymbolCount = symbolCount;
+            int startTextLength = textLength;
+            int fieldIndex = startIndex + edge.length;
+            if (fieldIndex <= valueLength && matchesConstant(edge, input, startIndex)) {
+                if (candidates.length > 1) {
+                    symbolCount = writeNumber(symbols, symbolCount, selector - 1);
                 }
+                if (edge.kind == Edge.Kind.END && fieldIndex == valueLength) {
+                    return true;
+                }
+                int fieldLength = writeField(edge.kind, fieldIndex);
                 if (fieldLength >= 0) {
-                    if (selector + 1 < candidates.length) {
-                        lastChoice.save(candidates, selector + 1, index, symbolIndex, earlierTextLength);
+                    if (selector < candidates.length) {
+                        lastChoice.save(candidates, selector, startIndex, startSymbolCount, startTextLength);
                     }
-                    index = fieldIndex + fieldLength;
-                    symbolIndex = fieldSymbolIndex;
-                    candidates = edge.successors;
+                    inputIndex = fieldIndex + fieldLength;
+                    candidates = writeShortNumbers(edge, valueLength).successors;
                     selector = 0;
                     continue;
                 }
+                symbolCount = startSymbolCount;
             }
-            if (++selector == candidates.length) {
-                Edge[] earlierCandidates = lastChoice.candidates;
-                if (earlierCandidates == null) {
+            if (selector == candidates.length) {
+                candidates = lastChoice.candidates;
+                if (candidates == null) {
                     return false;
                 }
                 lastChoice.candidates = null;
-                candidates = earlierCandidates;
                 selector = lastChoice.selector;
-                index = lastChoice.index;
-                symbolIndex = lastChoice.symbolIndex;
+                inputIndex = lastChoice.inputIndex;
+                symbolCount = lastChoice.symbolCount;
                 textLength = lastChoice.textLength;
             }
         }
     }
 
+    /** Takes the steps after {@code previous} that have no choice and at most seven digits, and returns the last edge taken. */
+    private Edge writeShortNumbers(Edge previous, int valueLength) {
+        byte[] input = this.input;
+        byte[] symbols = this.symbols;
+        int index = inputIndex;
+        int symbolIndex = symbolCount;
+        Edge last = previous;
+        for (Edge next = last.nextNumber; next != null; next = next.nextNumber) {
+            int fieldIndex = index + next.length;
+            long digits = getWord(input, fieldIndex) - DECIMAL_BASE;
+            int digitCount = countZeroBytes(digits & ~LOW_NIBBLES);
+            if (fieldIndex > valueLength || digitCount == 0 || digitCount == Long.BYTES || !matchesHead(next, input, index)) {
+                break;
+            }
+            setWord(symbols, symbolIndex, digits << Byte.SIZE | digitCount);
+            symbolIndex += 1 + digitCount;
+            index = fieldIndex + digitCount;
+            last = next;
+        }
+        inputIndex = index;
+        symbolCount = symbolIndex;
+        return last;
+    }
+
     private static boolean matchesConstant(Edge edge, byte[] input, int index) {
+        return matchesHead(edge, input, index) && (edge.length <= Edge.HEAD_BYTES || matchesTail(edge, input, index));
+    }
+
+    private static boolean matchesHead(Edge edge, byte[] input, int index) {
         long difference = ((getWord(input, index) ^ edge.firstWord) & edge.firstMask)
                 | ((getWord(input, index + Long.BYTES) ^ edge.secondWord) & edge.secondMask)
                 | ((getWord(input, index + 2 * Long.BYTES) ^ edge.thirdWord) & edge.thirdMask);
-        return difference == 0 && (edge.length <= Edge.HEAD_BYTES || matchesTail(edge, input, index));
+        return difference == 0;
     }
 
     private static boolean matchesTail(Edge edge, byte[] input, int index) {
@@ -167,33 +185,49 @@ public final class TemplateEncoder {
 
     /** Appends the field at {@code index}, and returns its length, or -1 if there is none of that kind. */
     private int writeField(Edge.Kind kind, int index) {
-        if (kind == Edge.Kind.NONE) {
+        if (kind == Edge.Kind.DECIMAL) {
+            return writeDecimal(index);
+        } else if (kind == Edge.Kind.NONE) {
             return 0;
-        } else if (kind == Edge.Kind.TEXT) {
-            return writeText(index);
+        } else if (kind == Edge.Kind.HEX) {
+            return writeHex(index);
         }
-        return kind == Edge.Kind.END ? -1 : writeDigits(index, kind == Edge.Kind.HEX);
+        return kind == Edge.Kind.TEXT ? writeText(index) : -1;
     }
 
-    private int writeDigits(int index, boolean hex) {
+    private int writeDecimal(int index) {
         int length = 0;
         int count;
         do {
-            long word = getWord(input, index + length);
-            count = countZeroBytes(
-                    hex ? Words.formatHex(Words.parseHex(word)) ^ word : (word - DECIMAL_BASE) & ~LOW_NIBBLES);
+            long digits = getWord(input, index + length) - DECIMAL_BASE;
+            setWord(symbols, symbolCount + 1 + length, digits);
+            count = countZeroBytes(digits & ~LOW_NIBBLES);
             length += count;
         } while (count == Long.BYTES);
-        if (length == 0) {
-            return -1;
+        return finishDigits(length);
+    }
+
+    private int writeHex(int index) {
+        int length = 0;
+        int count;
+        do {
+            long characters = getWord(input, index + length);
+            long digits = Words.parseHex(characters);
+            setWord(symbols, symbolCount + 1 + length, digits);
+            count = countZeroBytes(Words.formatHex(digits) ^ characters);
+            length += count;
+        } while (count == Long.BYTES);
+        return finishDigits(length);
+    }
+
+    /** Writes the length before digits that have left one symbol for it. Returns it, or -1 if it is 0. */
+    private int finishDigits(int length) {
+        if (length >= ESCAPE) {
+            int groupCount = (Integer.SIZE - Integer.numberOfLeadingZeros((length - ESCAPE) | 1) + 2) / 3;
+            System.arraycopy(symbols, symbolCount + 1, symbols, symbolCount + 1 + groupCount, length);
         }
-        int symbolIndex = writeNumber(symbols, symbolCount, length);
-        for (int offset = 0; offset < length; offset += Long.BYTES) {
-            long word = getWord(input, index + offset);
-            setWord(symbols, symbolIndex + offset, hex ? Words.parseHex(word) : word - DECIMAL_BASE);
-        }
-        symbolCount = symbolIndex + length;
-        return length;
+        symbolCount = writeNumber(symbols, symbolCount, length) + length;
+        return length == 0 ? -1 : length;
     }
 
     private int writeText(int index) {
@@ -236,15 +270,15 @@ public final class TemplateEncoder {
     private static final class Choice {
         Edge @Nullable [] candidates;
         int selector;
-        int index;
-        int symbolIndex;
+        int inputIndex;
+        int symbolCount;
         int textLength;
 
-        void save(Edge[] candidates, int selector, int index, int symbolIndex, int textLength) {
+        void save(Edge[] candidates, int selector, int inputIndex, int symbolCount, int textLength) {
             this.candidates = candidates;
             this.selector = selector;
-            this.index = index;
-            this.symbolIndex = symbolIndex;
+            this.inputIndex = inputIndex;
+            this.symbolCount = symbolCount;
             this.textLength = textLength;
         }
     }

@@ -45,7 +45,7 @@ public final class Templates {
             }
             edgesByState[state] = edges.subList(firstIndex, edges.size()).toArray(Edge[]::new);
         }
-        edges.forEach(edge -> edge.successors = edgesByState[edge.getTargetState()]);
+        edges.forEach(edge -> edge.setSuccessors(edgesByState[edge.getTargetState()]));
         firstEdges = edgesByState[0];
     }
 
