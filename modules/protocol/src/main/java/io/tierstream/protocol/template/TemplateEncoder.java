@@ -150,7 +150,10 @@ public final class TemplateEncoder {
             int fieldIndex = index + next.length;
             long digits = getWord(input, fieldIndex) - DECIMAL_BASE;
             int digitCount = countZeroBytes(digits & ~LOW_NIBBLES);
-            if (fieldIndex > valueLength || digitCount == 0 || digitCount == Long.BYTES || !matchesHead(next, input, index)) {
+            if (fieldIndex > valueLength
+                    || digitCount == 0
+                    || digitCount == Long.BYTES
+                    || !matchesHead(next, input, index)) {
                 break;
             }
             setWord(symbols, symbolIndex, digits << Byte.SIZE | digitCount);
