@@ -167,7 +167,6 @@ public final class Controller {
                 agent.setUnreachableNodeIds(prober.probeNodes(latestView));
                 probation.updateStores(latestView, leaderNodeId != ConsensusLog.NO_LEADER);
                 agent.setProbations(probation.listProbations());
-                catalogGate.recordReadiness();
             }
             distributeView();
             reconcileView();

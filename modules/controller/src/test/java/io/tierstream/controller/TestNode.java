@@ -1,5 +1,6 @@
 package io.tierstream.controller;
 
+import io.tierstream.protocol.message.FenceMessage.Phase;
 import io.tierstream.controller.clock.ClockSynchronizer;
 import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.protocol.message.FenceMessage.FenceReport;
@@ -129,7 +130,7 @@ final class TestNode implements NodeAgent.Listener {
 
     @Override
     public FenceReport getFenceReport() {
-        return new FenceReport(true, List.of(), List.of());
+        return new FenceReport(Phase.EXTENDED, false, FenceReport.computeMemberDigest(agent.getView()), List.of(), List.of());
     }
 
     @Override

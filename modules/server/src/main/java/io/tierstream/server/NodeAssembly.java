@@ -393,7 +393,7 @@ public final class NodeAssembly {
         public FenceReport getFenceReport() {
             return bucket == null || storeRoleDropped
                     ? FenceReport.EMPTY
-                    : bucket.getFenceRegistry().createReport();
+                    : bucket.createFenceReport(requireNonNull(agent).getView());
         }
 
         @Override

@@ -1,5 +1,7 @@
 package io.tierstream.simulation;
 
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ContainerStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
@@ -14,7 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** The only evidence of a rollback arrives late. Each expected failure has a test that differs only in the timing. */
+/** The only evidence of a rollback arrives late. */
 class RollbackEvidenceTest {
     private static final String STREAM_NAME = "fleet";
     private static final String LIST_DESCRIPTION = "the stream list after the rollback";
@@ -28,9 +30,41 @@ class RollbackEvidenceTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "late-container-hides-rollback", message = LIST_DESCRIPTION)
     void oldCopiesListNoStreamsIfTheOnlyChangedContainerRecoversLate() {
         assertListIsCurrentOrRefused(listStreamsOfOldCopies(Duration.ofSeconds(40)));
+    }
+
+    @Test
+    void oldCopiesListNoStreamsIfTheOwnerOfTheOnlyChangedContainerCannotReachTheBucket() {
+        Address owner = rollBackAllDirectories();
+        cluster.getObjectStore().blockClient(owner, Duration.ofMillis(10));
+        scenario.startCluster(cluster);
+
+        assertListIsCurrentOrRefused(scenario.getAdmin().listStreams());
+    }
+
+    /** An open reader or writer needs no answer of the controller. */
+    @Test
+    void noContainerOfOldCopiesAnswersWhileTheOnlyChangedOneRecovers() {
+        scenario.world.getNetwork().blockService(rollBackAllDirectories(), Service.JOURNAL);
+        scenario.startCluster(cluster);
+        scenario.world.runFor(Duration.ofSeconds(40));
+
+        assertThat(scenario.awaitResult(scenario.getAdmin().getClusterStatus()).containers())
+                .noneMatch(ContainerStatus::ready)
+                .anyMatch(container -> container.awaited().contains("comparison of all containers with the bucket"));
+    }
+
+    @Test
+    void restartedClusterServesIfOneNodeCannotReachTheBucket() {
+        createEarlierStream();
+        scenario.stopCluster();
+        cluster.getObjectStore().blockClient(ClusterConfig.getAddress(2), Duration.ofMillis(10));
+        scenario.startCluster(cluster);
+
+        scenario.appendEvents("earlier");
+
+        assertThat(scenario.listStreams()).containsExactly("earlier");
     }
 
     @Test
@@ -45,18 +79,7 @@ class RollbackEvidenceTest {
 
     /** The journal of the changed container's owner is unreachable for {@code journalDelay} after the start. */
     private CompletableFuture<List<StreamInfo>> listStreamsOfOldCopies(Duration journalDelay) {
-        createEarlierStream();
-        Runnable rollBack = cluster.backUpStorage();
-        scenario.createStream(STREAM_NAME, 1);
-        scenario.appendEvents(STREAM_NAME);
-        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
-        int containerId =
-                scenario.awaitResult(scenario.getAdmin().getLayout(STREAM_NAME)).homeContainerId();
-        ClusterStatus status = scenario.awaitResult(scenario.getAdmin().getClusterStatus());
-        int ownerId = status.view().containers().get(containerId).nodeId();
-        scenario.stopCluster();
-        rollBack.run();
-        scenario.world.getNetwork().blockService(ClusterConfig.getAddress(ownerId), Service.JOURNAL);
+        scenario.world.getNetwork().blockService(rollBackAllDirectories(), Service.JOURNAL);
 
         scenario.startCluster(cluster);
         CompletableFuture<List<StreamInfo>> result = scenario.getAdmin().listStreams();
@@ -68,6 +91,22 @@ class RollbackEvidenceTest {
                 .asString()
                 .containsIgnoringCase("bucket_diverged");
         return result;
+    }
+
+    /** Stops the cluster, and returns the owner of the only container whose objects follow the copies. */
+    private Address rollBackAllDirectories() {
+        createEarlierStream();
+        Runnable rollBack = cluster.backUpStorage();
+        scenario.createStream(STREAM_NAME, 1);
+        scenario.appendEvents(STREAM_NAME);
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        int containerId =
+                scenario.awaitResult(scenario.getAdmin().getLayout(STREAM_NAME)).homeContainerId();
+        ClusterStatus status = scenario.awaitResult(scenario.getAdmin().getClusterStatus());
+        int ownerId = status.view().containers().get(containerId).nodeId();
+        scenario.stopCluster();
+        rollBack.run();
+        return ClusterConfig.getAddress(ownerId);
     }
 
     /** Only the controller's log is rolled back. All nodes lose power {@code powerCutDelay} after a creation is confirmed. */

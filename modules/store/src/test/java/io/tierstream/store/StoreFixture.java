@@ -157,11 +157,6 @@ abstract class StoreFixture {
         }
 
         @Override
-        public boolean isUnreachableSinceStart() {
-            return true;
-        }
-
-        @Override
         public void onHistoryDiverged(String manifestKey) {
             divergentManifestKeys.add(manifestKey);
         }

@@ -1,5 +1,6 @@
 package io.tierstream.controller.membership;
 
+import io.tierstream.protocol.message.FenceMessage.Phase;
 import io.tierstream.controller.state.MetadataState;
 import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
@@ -13,7 +14,6 @@ import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
 import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ProblemCode;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps a leader from answering for streams until the stores have compared their logs with the bucket. Only the bucket tells a
@@ -21,13 +21,9 @@ import java.util.concurrent.TimeUnit;
  * that has had streams continues without the comparison during an outage of the object store. Confined to its event loop.
  */
 public final class CatalogGate {
-    /** How long the first ready container waits for the others. Exceeds the time for which a recovered one waits for the bucket. */
-    private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(15);
-
     private final MetadataState state;
     private final FailureDetector detector;
     private final FenceRelay fenceRelay;
-    private long firstReadyNanos = Long.MAX_VALUE;
 
     public CatalogGate(MetadataState state, FailureDetector detector, FenceRelay fenceRelay) {
         this.state = state;
@@ -35,18 +31,10 @@ public final class CatalogGate {
         this.fenceRelay = fenceRelay;
     }
 
-    /** Call it periodically. Without a ready container, no store has tried the bucket, so no timeout may run. */
-    public void recordReadiness() {
-        if (firstReadyNanos == Long.MAX_VALUE
-                && state.getView().containers().stream().anyMatch(detector::isContainerReady)) {
-            firstReadyNanos = detector.getClockNanos();
-        }
-    }
-
     /** Returns why {@code request} must be repeated later, or an empty string. */
     public String findRefusal(Message request) {
         ClusterView view = state.getView();
-        if (fenceRelay.hasCheckedBucket() || view.pendingRestore() != null || !isStreamRequest(request)) {
+        if (fenceRelay.hasReached(Phase.CHECKED) || view.pendingRestore() != null || !isStreamRequest(request)) {
             return "";
         }
         if (view.members().stream()
@@ -56,10 +44,9 @@ public final class CatalogGate {
         if (state.getStreams().isUnused()) {
             return "the cluster is new, and its stores have yet to confirm that no other cluster owns the bucket; see cluster status";
         }
-        return detector.getClockNanos() - MAX_WAIT_NANOS < firstReadyNanos
-                        && !view.containers().stream().allMatch(detector::isContainerReady)
-                ? "the cluster has restarted, and its containers have yet to compare their logs with the bucket"
-                : "";
+        return fenceRelay.hasReached(Phase.COMPARED)
+                ? ""
+                : "the cluster has restarted, and its containers have yet to compare their logs with the bucket; see cluster status";
     }
 
     private static boolean isStreamRequest(Message request) {

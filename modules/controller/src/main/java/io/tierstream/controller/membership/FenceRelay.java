@@ -1,5 +1,6 @@
 package io.tierstream.controller.membership;
 
+import java.util.Collection;
 import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
 import io.tierstream.protocol.message.FenceMessage.ContainerPhase;
 import io.tierstream.protocol.message.FenceMessage.FenceReport;
@@ -21,7 +22,8 @@ import java.util.stream.IntStream;
  * would inherit it. Confined to the voter's loop.
  *
  * <p>A session outlasts its process, and a heartbeat can be delayed. So a store gets a phase only from reporters that have seen a
- * view with its incarnation: that proves that they ran after its start.
+ * view with its incarnation: that proves that they ran after its start. The view's version would not, since a rolled-back log
+ * repeats versions.
  */
 public final class FenceRelay {
     private static final int MAX_AWAITED_COUNT = 16;
@@ -33,7 +35,7 @@ public final class FenceRelay {
     private FenceState summary = new FenceState(Phase.UNCHECKED, List.of(), List.of());
     private long summaryNanos = -SUMMARY_LIFETIME_NANOS;
     private long summaryViewVersion;
-    private boolean bucketChecked;
+    private Phase greatestPhase = Phase.UNCHECKED;
 
     public FenceRelay(FailureDetector detector) {
         this.detector = detector;
@@ -49,15 +51,11 @@ public final class FenceRelay {
         if (detector.getClockNanos() - summaryNanos >= SUMMARY_LIFETIME_NANOS || summaryViewVersion != view.version()) {
             summaryViewVersion = view.version();
             summaryNanos = detector.getClockNanos();
-            summary = summarizeReports(
-                    detector.selectLiveSessions(view).values().stream()
-                            .map(session -> extractReport(session.heartbeat, view))
-                            .toList(),
-                    leading ? view.containers() : List.of());
-            bucketChecked |= summary.phase() != Phase.UNCHECKED;
+            summary = summarizeSessions(view, leading ? view.containers() : List.of());
+            greatestPhase = selectGreater(greatestPhase, summary.phase());
         }
         FenceReport report = heartbeat.fence();
-        if (report.open()
+        if (report.clusterPhase() == Phase.EXTENDED
                 ? !report.witnesses().equals(summary.witnesses())
                 : FailureDetector.isRegistered(view, heartbeat.node())
                         && (leading || summary.phase() == Phase.EXTENDED)) {
@@ -65,21 +63,30 @@ public final class FenceRelay {
         }
     }
 
-    /** Returns whether this process has learned that all containers have found their history in the bucket. */
-    public boolean hasCheckedBucket() {
-        return bucketChecked;
+    /** Returns whether this process has learned that the cluster has reached {@code phase}. */
+    public boolean hasReached(Phase phase) {
+        return greatestPhase.compareTo(phase) >= 0;
     }
 
     /** Witnesses stay valid after the reporter's end, but its phases do not. */
-    private static FenceReport extractReport(Heartbeat heartbeat, ClusterView view) {
-        return heartbeat.viewVersion() == view.version()
-                ? heartbeat.fence()
-                : new FenceReport(false, List.of(), heartbeat.fence().witnesses());
+    private FenceState summarizeSessions(ClusterView view, List<ClusterView.Ownership> owners) {
+        long memberDigest = FenceReport.computeMemberDigest(view);
+        Map<Integer, FenceReport> reports = new TreeMap<>();
+        detector.selectLiveSessions(view).forEach((nodeId, session) -> {
+            FenceReport report = session.heartbeat.fence();
+            reports.put(
+                    nodeId,
+                    report.memberDigest() == memberDigest
+                            ? report
+                            : new FenceReport(Phase.UNCHECKED, false, 0, List.of(), report.witnesses()));
+        });
+        return summarizeReports(reports, owners);
     }
 
-    static FenceState summarizeReports(List<FenceReport> reports, List<ClusterView.Ownership> owners) {
+    static FenceState summarizeReports(Map<Integer, FenceReport> reportsByNode, List<ClusterView.Ownership> owners) {
+        Collection<FenceReport> reports = reportsByNode.values();
         List<Witness> witnesses = Witness.selectNewest(reports.stream().flatMap(report -> report.witnesses().stream()));
-        if (reports.stream().anyMatch(FenceReport::open)) {
+        if (reports.stream().anyMatch(report -> report.clusterPhase() == Phase.EXTENDED)) {
             return new FenceState(Phase.EXTENDED, List.of(), witnesses);
         }
         Map<Integer, Phase> phases = new TreeMap<>();
@@ -98,6 +105,13 @@ public final class FenceRelay {
                 .limit(MAX_AWAITED_COUNT)
                 .boxed()
                 .toList();
-        return new FenceState(phase, awaitedIds, witnesses);
+        boolean outage = !owners.isEmpty()
+                && owners.stream().allMatch(owner -> reportsByNode.getOrDefault(owner.nodeId(), FenceReport.EMPTY).bucketUnreachable());
+        boolean serving = outage || reports.stream().anyMatch(report -> report.clusterPhase() != Phase.UNCHECKED);
+        return new FenceState(serving ? selectGreater(phase, Phase.COMPARED) : phase, awaitedIds, witnesses);
+    }
+
+    private static Phase selectGreater(Phase first, Phase second) {
+        return first.compareTo(second) >= 0 ? first : second;
     }
 }

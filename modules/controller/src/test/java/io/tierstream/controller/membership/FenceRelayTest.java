@@ -1,5 +1,9 @@
 package io.tierstream.controller.membership;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.TreeMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.controller.config.ControllerConfig;
@@ -36,7 +40,7 @@ class FenceRelayTest {
         List<FenceReport> reports =
                 List.of(createReport(0, EPOCH, Phase.EXTENDED), createReport(1, EPOCH, Phase.CHECKED));
 
-        assertThat(FenceRelay.summarizeReports(reports, OWNERS))
+        assertThat(summarizeReports(reports, OWNERS))
                 .isEqualTo(new FenceState(Phase.CHECKED, List.of(1), List.of()));
     }
 
@@ -45,13 +49,13 @@ class FenceRelayTest {
         List<FenceReport> reports =
                 List.of(createReport(0, EPOCH, Phase.EXTENDED), createReport(1, EPOCH - 1, Phase.EXTENDED));
 
-        assertThat(FenceRelay.summarizeReports(reports, OWNERS))
+        assertThat(summarizeReports(reports, OWNERS))
                 .isEqualTo(new FenceState(Phase.UNCHECKED, List.of(1), List.of()));
     }
 
     @Test
     void voterWithoutTheCurrentOwnersOpensNothing() {
-        assertThat(FenceRelay.summarizeReports(List.of(createReport(0, EPOCH, Phase.EXTENDED)), List.of())
+        assertThat(summarizeReports(List.of(createReport(0, EPOCH, Phase.EXTENDED)), List.of())
                         .phase())
                 .isEqualTo(Phase.UNCHECKED);
     }
@@ -61,10 +65,10 @@ class FenceRelayTest {
         var newest = new Witness(0, "b", 3, 4);
         var extra = new Witness(1, "c", 1, 2);
         List<FenceReport> reports = List.of(
-                new FenceReport(false, List.of(), List.of(newest)),
-                new FenceReport(true, List.of(), List.of(new Witness(0, "a", 1, 2), extra)));
+                new FenceReport(Phase.UNCHECKED, false, 0, List.of(), List.of(newest)),
+                new FenceReport(Phase.EXTENDED, false, 0, List.of(), List.of(new Witness(0, "a", 1, 2), extra)));
 
-        assertThat(FenceRelay.summarizeReports(reports, OWNERS))
+        assertThat(summarizeReports(reports, OWNERS))
                 .isEqualTo(new FenceState(Phase.EXTENDED, List.of(), List.of(newest, extra)));
     }
 
@@ -72,14 +76,27 @@ class FenceRelayTest {
     void uploadsThatOverlapAreAllWitnesses() {
         var slow = new Witness(0, "slow", 10, 40);
         var fast = new Witness(0, "fast", 20, 30);
-        var report = new FenceReport(true, List.of(), List.of(new Witness(0, "earlier", 5, 19), fast, slow));
+        var report = new FenceReport(Phase.EXTENDED, false, 0, List.of(), List.of(new Witness(0, "earlier", 5, 19), fast, slow));
 
-        assertThat(FenceRelay.summarizeReports(List.of(report), OWNERS).witnesses())
+        assertThat(summarizeReports(List.of(report), OWNERS).witnesses())
                 .containsExactly(slow, fast);
     }
 
     @Test
-    void restartedStoreIsOpenedOnlyByAStoreThatHasSeenItsIncarnation() {
+    void clusterServesWithoutAllComparisonsOnlyIfNoOwnerReachesTheBucket() {
+        var unreachable = new FenceReport(Phase.UNCHECKED, true, 0, List.of(), List.of());
+
+        assertThat(summarizeReports(List.of(unreachable, createReport(1, EPOCH, Phase.CHECKED)), OWNERS).phase())
+                .isEqualTo(Phase.UNCHECKED);
+        assertThat(summarizeReports(List.of(unreachable), OWNERS).phase()).isEqualTo(Phase.UNCHECKED);
+        assertThat(summarizeReports(List.of(unreachable, unreachable, FenceReport.EMPTY), OWNERS).phase())
+                .isEqualTo(Phase.COMPARED);
+    }
+
+    /** After a rollback of the controller's log, the view of the ended store can have the version of the new one. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void restartedStoreIsOpenedOnlyByAStoreThatHasSeenItsIncarnation(long endedViewVersion) {
         var detector =
                 new FailureDetector(ControllerConfig.createDefault(List.of(new Voter(3, new Address("voter", 1)))), 0);
         var relay = new FenceRelay(detector);
@@ -87,9 +104,9 @@ class FenceRelayTest {
         NodeInfo restartedNode = createNode(2, 2);
         var openConnection = new RecordingConnection();
         var connection = new RecordingConnection();
-        var openReport = new FenceReport(true, List.of(), List.of());
+        ClusterView endedView = createView(endedViewVersion, openNode, createNode(2, 1));
         Heartbeat heartbeat = createHeartbeat(restartedNode, 1, FenceReport.EMPTY);
-        detector.recordHeartbeat(openConnection, createHeartbeat(openNode, 1, openReport));
+        detector.recordHeartbeat(openConnection, createHeartbeat(openNode, endedViewVersion, createOpenReport(endedView)));
         detector.recordHeartbeat(connection, heartbeat);
 
         // So far, the open store may have ended before the restart.
@@ -98,10 +115,21 @@ class FenceRelayTest {
         relay.answerHeartbeat(connection, heartbeat, view, true);
         assertThat(connection.phases).containsExactly(Phase.UNCHECKED);
 
-        detector.recordHeartbeat(openConnection, createHeartbeat(openNode, 2, openReport));
+        detector.recordHeartbeat(openConnection, createHeartbeat(openNode, 2, createOpenReport(view)));
         detector.advanceClock(Duration.ofMillis(50).toNanos());
         relay.answerHeartbeat(connection, heartbeat, view, true);
         assertThat(connection.phases).containsExactly(Phase.UNCHECKED, Phase.EXTENDED);
+    }
+
+    /** The reports are those of the nodes 1, 2 and so on. */
+    private static FenceState summarizeReports(List<FenceReport> reports, List<Ownership> owners) {
+        Map<Integer, FenceReport> reportsByNode = new TreeMap<>();
+        reports.forEach(report -> reportsByNode.put(reportsByNode.size() + 1, report));
+        return FenceRelay.summarizeReports(reportsByNode, owners);
+    }
+
+    private static FenceReport createOpenReport(ClusterView view) {
+        return new FenceReport(Phase.EXTENDED, false, FenceReport.computeMemberDigest(view), List.of(), List.of());
     }
 
     private static NodeInfo createNode(int nodeId, long incarnation) {
@@ -156,6 +184,6 @@ class FenceRelayTest {
     }
 
     private static FenceReport createReport(int containerId, long epoch, Phase phase) {
-        return new FenceReport(false, List.of(new ContainerPhase(containerId, epoch, phase)), List.of());
+        return new FenceReport(Phase.UNCHECKED, false, 0, List.of(new ContainerPhase(containerId, epoch, phase)), List.of());
     }
 }

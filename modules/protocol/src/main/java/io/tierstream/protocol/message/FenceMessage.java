@@ -1,5 +1,7 @@
 package io.tierstream.protocol.message;
 
+import io.tierstream.protocol.model.ClusterView;
+import org.jspecify.annotations.Nullable;
 import io.tierstream.protocol.codec.TypeId;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,6 +14,11 @@ public sealed interface FenceMessage extends Message {
     /** How far a new owner has come with the first bucket. The phase of a cluster is the least of its containers. */
     enum Phase {
         UNCHECKED,
+        /**
+         * The bucket has shown no later history than the log. A cluster serves from this phase on, and also enters it if no store
+         * reaches the bucket.
+         */
+        COMPARED,
         /** The log contains every record and manifest of the container, and the bucket has those that the log names. */
         CHECKED,
         /** The owner has also appended a record, so no other copy of its log can continue. */
@@ -48,12 +55,28 @@ public sealed interface FenceMessage extends Message {
     /**
      * The part of a store's heartbeat.
      *
-     * @param open whether the process has learned that the cluster has reached {@link Phase#EXTENDED}
-     * @param containers empty if {@code open}
+     * @param clusterPhase what the process has learned of the cluster
+     * @param bucketUnreachable whether all comparisons of the process fail or hang
+     * @param memberDigest see {@link #computeMemberDigest}
+     * @param containers empty once the cluster has reached {@link Phase#EXTENDED}
      * @param witnesses see {@link Witness#selectNewest}
      */
-    record FenceReport(boolean open, List<ContainerPhase> containers, List<Witness> witnesses) {
-        public static final FenceReport EMPTY = new FenceReport(false, List.of(), List.of());
+    record FenceReport(
+            Phase clusterPhase,
+            boolean bucketUnreachable,
+            long memberDigest,
+            List<ContainerPhase> containers,
+            List<Witness> witnesses) {
+        public static final FenceReport EMPTY = new FenceReport(Phase.UNCHECKED, false, 0, List.of(), List.of());
+
+        /** Incarnations are random, so the digest proves that its sender ran after the start of every member of {@code view}. */
+        public static long computeMemberDigest(@Nullable ClusterView view) {
+            return view == null
+                    ? 0
+                    : view.members().stream()
+                            .mapToLong(member -> member.node().incarnation())
+                            .reduce(1, (digest, incarnation) -> 31 * digest + incarnation);
+        }
     }
 
     /**

@@ -17,9 +17,6 @@ public interface BucketAccess {
      */
     CompletableFuture<Void> claimBucket();
 
-    /** Returns whether this node's first check of the bucket has timed out, and none has succeeded since. */
-    boolean isUnreachableSinceStart();
-
     FenceRegistry getFenceRegistry();
 
     /** The bucket has the fence record or manifest {@code key}, which no log of this cluster contains. All containers must stop. */

@@ -301,11 +301,6 @@ public final class Catalog implements TieringCatalog {
         return awaitWritable().thenCompose(_ -> fence.confirmObject(key));
     }
 
-    /** Returns whether the first comparison of the log with the bucket may yet stop the node's containers. */
-    public boolean isFirstCheckPending() {
-        return fence.isFirstCheckPending();
-    }
-
     public CompletableFuture<ChunkUrls> listChunks(ListChunks request) {
         return lister.listChunks(request);
     }

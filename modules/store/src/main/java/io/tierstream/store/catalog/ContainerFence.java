@@ -1,5 +1,7 @@
 package io.tierstream.store.catalog;
 
+import io.tierstream.protocol.runtime.Timer;
+import org.jspecify.annotations.Nullable;
 import io.tierstream.protocol.message.FenceMessage.Phase;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.ProblemCode;
@@ -31,6 +33,9 @@ final class ContainerFence implements UploadFence {
     private static final int REPORTED_TIMEOUT_COUNT = 3;
 
     private static final long MAX_EXTRA_BUCKET_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** A first check that takes longer counts as unanswered until it ends. */
+    private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private static final long CHECK_TIMER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A running owner checks once in each check interval. The others allow for its requests and their retries. */
@@ -48,7 +53,6 @@ final class ContainerFence implements UploadFence {
     private final boolean logInherited;
 
     private Phase phase = Phase.UNCHECKED;
-    private boolean checkAttempted;
     private int barrierTimeoutCount;
     private boolean barrierTimedOut;
     private boolean open;
@@ -77,11 +81,6 @@ final class ContainerFence implements UploadFence {
 
     ManifestTracker getManifests() {
         return manifests;
-    }
-
-    /** Returns whether the first comparison of the log with the bucket may yet stop the node's containers. */
-    boolean isFirstCheckPending() {
-        return verifier.isDiverged() || !checkAttempted;
     }
 
     /** Fails unless this owner may write a manifest. Until one call has succeeded, each tries to open the fence. One runs at a time. */
@@ -166,6 +165,7 @@ final class ContainerFence implements UploadFence {
     }
 
     void close() {
+        registry.removeContainer(context.keys());
         openingMonitor.clearProblems();
         barrierReporter.clearProblem();
         buckets.forEach(bucket -> bucket.getMonitor().clearProblems());
@@ -188,26 +188,27 @@ final class ContainerFence implements UploadFence {
 
     private CompletableFuture<Void> takeOverChain() {
         BucketFence first = buckets.getFirst();
+        Timer answerTimer = context.getLoop().schedule(ANSWER_TIMEOUT_NANOS, () -> setPhase(phase, false));
         return claimer.claimIfPending()
                 .thenCompose(_ -> verifier.verifyManifests())
                 .thenCompose(_ -> first.verifyBucket())
                 .thenCompose(lastSequence -> verifyExtraBuckets().thenApply(_ -> lastSequence))
                 .whenComplete((_, failure) -> {
-                    checkAttempted = true;
+                    answerTimer.cancel();
                     if (failure == null) {
                         // In the first bucket, the barrier already awaits each container's check of its head.
                         buckets.stream()
                                 .skip(1)
                                 .forEach(bucket -> bucket.getChain().publishHead());
                     }
-                    setPhase(failure == null ? Phase.CHECKED : Phase.UNCHECKED);
+                    recordCheck(failure);
                 })
                 .thenCompose(lastSequence ->
                         awaitCluster(Phase.CHECKED).thenCompose(_ -> first.appendFirstRecord(lastSequence)))
                 .thenCompose(_ -> verifier.verifyManifests())
                 .thenAccept(keys -> {
                     manifests.addInheritedKeys(keys);
-                    setPhase(Phase.EXTENDED);
+                    setPhase(Phase.EXTENDED, true);
                 });
     }
 
@@ -216,7 +217,7 @@ final class ContainerFence implements UploadFence {
      * each bucket's own chain protects it.
      */
     private CompletableFuture<Void> verifyExtraBuckets() {
-        if (registry.isOpen() || phase != Phase.UNCHECKED) {
+        if (registry.isOpen() || phase == Phase.CHECKED) {
             return CompletableFuture.completedFuture(null);
         }
         return Tasks.mapInParallel(
@@ -232,9 +233,24 @@ final class ContainerFence implements UploadFence {
                 });
     }
 
-    private void setPhase(Phase newPhase) {
+    /** A bucket that is incomplete, corrupt or another cluster's stops tiering, but is no evidence of a rollback. */
+    private void recordCheck(@Nullable Throwable failure) {
+        if (failure == null) {
+            setPhase(Phase.CHECKED, true);
+        } else if (verifier.isDiverged()) {
+            setPhase(Phase.UNCHECKED, true);
+        } else if (FenceMonitor.isMissingObject(failure)
+                || Completions.hasCode(failure, ErrorCode.FOREIGN_BUCKET)
+                || Completions.hasCode(failure, ErrorCode.DATA_CORRUPT)) {
+            setPhase(Phase.COMPARED, true);
+        } else {
+            setPhase(phase == Phase.UNCHECKED ? Phase.UNCHECKED : Phase.COMPARED, false);
+        }
+    }
+
+    private void setPhase(Phase newPhase, boolean answered) {
         phase = newPhase;
-        registry.setPhase(context.keys(), newPhase);
+        registry.setPhase(context.keys(), newPhase, answered);
     }
 
     private CompletableFuture<Void> awaitCluster(Phase clusterPhase) {

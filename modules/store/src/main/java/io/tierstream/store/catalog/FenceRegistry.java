@@ -1,5 +1,9 @@
 package io.tierstream.store.catalog;
 
+import java.util.HashSet;
+import java.util.Set;
+import io.tierstream.protocol.model.ClusterView;
+import org.jspecify.annotations.Nullable;
 import io.tierstream.protocol.message.FenceMessage.ContainerPhase;
 import io.tierstream.protocol.message.FenceMessage.FenceReport;
 import io.tierstream.protocol.message.FenceMessage.FenceState;
@@ -16,6 +20,7 @@ import java.util.stream.Stream;
  */
 public final class FenceRegistry {
     private final Map<Integer, ContainerPhase> phasesByContainerId = new TreeMap<>();
+    private final Set<Integer> unansweredContainerIds = new HashSet<>();
     private List<Witness> witnesses = List.of();
     private Phase clusterPhase = Phase.UNCHECKED;
     private List<Integer> awaitedContainerIds = List.of();
@@ -25,14 +30,30 @@ public final class FenceRegistry {
         return clusterPhase == Phase.EXTENDED;
     }
 
-    public synchronized FenceReport createReport() {
-        return new FenceReport(isOpen(), isOpen() ? List.of() : List.copyOf(phasesByContainerId.values()), witnesses);
+    /** Returns what containers await before they serve, since their logs may be old copies, or an empty string. */
+    public synchronized String getAwaitedComparison() {
+        return hasReached(Phase.COMPARED)
+                ? ""
+                : "the comparison of all containers with the bucket, after a start of all stores"
+                        + (awaitedContainerIds.isEmpty() ? "" : "; awaiting containerIds=" + awaitedContainerIds);
+    }
+
+    /** {@code neverReached} is whether the process has failed to read the bucket's owner since its start. */
+    public synchronized FenceReport createReport(@Nullable ClusterView view, boolean neverReached) {
+        return new FenceReport(
+                clusterPhase,
+                neverReached
+                        || (!unansweredContainerIds.isEmpty()
+                                && unansweredContainerIds.containsAll(phasesByContainerId.keySet())),
+                FenceReport.computeMemberDigest(view),
+                isOpen() ? List.of() : List.copyOf(phasesByContainerId.values()),
+                witnesses);
     }
 
     public synchronized void applyState(FenceState state) {
         witnesses = Witness.selectNewest(Stream.concat(witnesses.stream(), state.witnesses().stream()));
         if (!isOpen()) {
-            clusterPhase = state.phase();
+            clusterPhase = state.phase() == Phase.UNCHECKED && hasReached(Phase.COMPARED) ? Phase.COMPARED : state.phase();
             awaitedContainerIds = state.awaitedContainerIds();
         }
     }
@@ -46,10 +67,23 @@ public final class FenceRegistry {
         return awaitedContainerIds;
     }
 
-    /** The voters ignore the phase of an epoch that has ended, so it needs no removal. */
-    synchronized void setPhase(ObjectKeys keys, Phase phase) {
+    /** {@code answered} is whether the bucket has answered the container's latest check. */
+    synchronized void setPhase(ObjectKeys keys, Phase phase, boolean answered) {
+        if (answered) {
+            unansweredContainerIds.remove(keys.getContainerId());
+        } else {
+            unansweredContainerIds.add(keys.getContainerId());
+        }
         phasesByContainerId.put(
                 keys.getContainerId(), new ContainerPhase(keys.getContainerId(), keys.getOwnerEpoch(), phase));
+    }
+
+    synchronized void removeContainer(ObjectKeys keys) {
+        ContainerPhase latest = phasesByContainerId.get(keys.getContainerId());
+        if (latest != null && latest.epoch() == keys.getOwnerEpoch()) {
+            phasesByContainerId.remove(keys.getContainerId());
+            unansweredContainerIds.remove(keys.getContainerId());
+        }
     }
 
     synchronized List<Witness> getWitnesses(int bucketIndex) {

@@ -49,7 +49,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Container implements ContainerLog.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(Container.class);
-    private static final long BUCKET_CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final ScopedEventLoop loop;
@@ -85,7 +84,6 @@ public final class Container implements ContainerLog.Listener {
     private LogRecovery.@Nullable Result replayResult;
     private long replayStartNanos;
     private long replayEndNanos;
-    private long servicesStartNanos;
     private long sampledBytes;
     private boolean logRecovered;
     private boolean ready;
@@ -246,7 +244,6 @@ public final class Container implements ContainerLog.Listener {
                 backlogMemory,
                 this::isRestorePending);
         services = recoveredServices;
-        servicesStartNanos = loop.getNanos();
         servingWriter = writer;
         replay = null;
         LOGGER.info(
@@ -265,15 +262,10 @@ public final class Container implements ContainerLog.Listener {
         reportStatus();
     }
 
-    /** After a restart of all stores, the log may be an old copy. The wait for the bucket's evidence ends in an outage too. */
+    /** After a restart of all stores, the log may be an old copy. Any container may have the evidence of that. */
     private void startConnectionsIfReady() {
         ContainerServices recovered = services;
-        if (!ready
-                && recovered != null
-                && (bucketAccess.getFenceRegistry().isOpen()
-                        || bucketAccess.isUnreachableSinceStart()
-                        || loop.getNanos() - servicesStartNanos >= BUCKET_CHECK_TIMEOUT_NANOS
-                        || !recovered.isBucketCheckPending())) {
+        if (!ready && recovered != null && getAwaitedComparison().isEmpty()) {
             ready = true;
             List.copyOf(connections).forEach(connection -> connection.start(recovered));
         }
@@ -311,12 +303,17 @@ public final class Container implements ContainerLog.Listener {
     }
 
     private void reportStatus() {
+        String awaited = log.getAwaitedCondition();
         statusListener.accept(new ContainerStatus(
                 ownership.containerId(),
                 ownership.epoch(),
                 ready,
                 state.getActiveSegmentCount(),
                 state.getUntieredBytes(),
-                log.getAwaitedCondition()));
+                awaited.isEmpty() && services != null ? getAwaitedComparison() : awaited));
+    }
+
+    private String getAwaitedComparison() {
+        return bucketAccess.getFenceRegistry().getAwaitedComparison();
     }
 }

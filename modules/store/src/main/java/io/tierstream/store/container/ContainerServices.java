@@ -155,10 +155,6 @@ final class ContainerServices {
                 .thenApply(loaded -> loaded.map(segment -> segment.getStream().name()));
     }
 
-    boolean isBucketCheckPending() {
-        return catalog.isFirstCheckPending();
-    }
-
     void reportThrottling() {
         AppendThrottle throttle = appendService.getThrottle();
         throttle.updateBacklogHeap();

@@ -1,5 +1,7 @@
 package io.tierstream.store.restore;
 
+import io.tierstream.protocol.message.FenceMessage.FenceReport;
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
@@ -139,9 +141,8 @@ public final class BucketGuard implements BucketAccess {
                 });
     }
 
-    @Override
-    public boolean isUnreachableSinceStart() {
-        return firstCheckPending && !startingUp;
+    public FenceReport createFenceReport(@Nullable ClusterView view) {
+        return fenceRegistry.createReport(view, firstCheckPending && !startingUp);
     }
 
     @Override
