@@ -1,9 +1,9 @@
 package io.tierstream.controller;
 
-import io.tierstream.protocol.message.FenceMessage.Phase;
 import io.tierstream.controller.clock.ClockSynchronizer;
 import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.protocol.message.FenceMessage.FenceReport;
+import io.tierstream.protocol.message.FenceMessage.Phase;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
@@ -130,7 +130,8 @@ final class TestNode implements NodeAgent.Listener {
 
     @Override
     public FenceReport getFenceReport() {
-        return new FenceReport(Phase.EXTENDED, false, FenceReport.computeMemberDigest(agent.getView()), List.of(), List.of());
+        return new FenceReport(
+                Phase.EXTENDED, false, FenceReport.computeMemberDigest(agent.getView()), List.of(), List.of());
     }
 
     @Override

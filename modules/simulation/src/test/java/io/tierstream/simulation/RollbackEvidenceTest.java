@@ -1,16 +1,15 @@
 package io.tierstream.simulation;
 
-import io.tierstream.protocol.model.Address;
-import io.tierstream.protocol.model.ContainerStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
-import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package io.tierstream.controller.membership;
 
-import io.tierstream.protocol.message.FenceMessage.Phase;
 import io.tierstream.controller.state.MetadataState;
 import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
@@ -9,6 +8,7 @@ import io.tierstream.protocol.message.ControllerMessage.GetLayout;
 import io.tierstream.protocol.message.ControllerMessage.ListStreams;
 import io.tierstream.protocol.message.ControllerMessage.PrepareUpdate;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
+import io.tierstream.protocol.message.FenceMessage.Phase;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
 import io.tierstream.protocol.message.RetentionMessage.TruncateStream;

@@ -1,6 +1,5 @@
 package io.tierstream.controller.membership;
 
-import java.util.Collection;
 import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
 import io.tierstream.protocol.message.FenceMessage.ContainerPhase;
 import io.tierstream.protocol.message.FenceMessage.FenceReport;
@@ -10,6 +9,7 @@ import io.tierstream.protocol.message.FenceMessage.Witness;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.runtime.Connection;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -106,7 +106,10 @@ public final class FenceRelay {
                 .boxed()
                 .toList();
         boolean outage = !owners.isEmpty()
-                && owners.stream().allMatch(owner -> reportsByNode.getOrDefault(owner.nodeId(), FenceReport.EMPTY).bucketUnreachable());
+                && owners.stream()
+                        .allMatch(owner -> reportsByNode
+                                .getOrDefault(owner.nodeId(), FenceReport.EMPTY)
+                                .bucketUnreachable());
         boolean serving = outage || reports.stream().anyMatch(report -> report.clusterPhase() != Phase.UNCHECKED);
         return new FenceState(serving ? selectGreater(phase, Phase.COMPARED) : phase, awaitedIds, witnesses);
     }

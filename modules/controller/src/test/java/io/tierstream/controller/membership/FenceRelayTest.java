@@ -1,9 +1,5 @@
 package io.tierstream.controller.membership;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.TreeMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.controller.config.ControllerConfig;
@@ -27,8 +23,12 @@ import io.tierstream.protocol.runtime.Connection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FenceRelayTest {
     private static final String CLUSTER_ID = "cluster";
@@ -40,8 +40,7 @@ class FenceRelayTest {
         List<FenceReport> reports =
                 List.of(createReport(0, EPOCH, Phase.EXTENDED), createReport(1, EPOCH, Phase.CHECKED));
 
-        assertThat(summarizeReports(reports, OWNERS))
-                .isEqualTo(new FenceState(Phase.CHECKED, List.of(1), List.of()));
+        assertThat(summarizeReports(reports, OWNERS)).isEqualTo(new FenceState(Phase.CHECKED, List.of(1), List.of()));
     }
 
     @Test
@@ -49,8 +48,7 @@ class FenceRelayTest {
         List<FenceReport> reports =
                 List.of(createReport(0, EPOCH, Phase.EXTENDED), createReport(1, EPOCH - 1, Phase.EXTENDED));
 
-        assertThat(summarizeReports(reports, OWNERS))
-                .isEqualTo(new FenceState(Phase.UNCHECKED, List.of(1), List.of()));
+        assertThat(summarizeReports(reports, OWNERS)).isEqualTo(new FenceState(Phase.UNCHECKED, List.of(1), List.of()));
     }
 
     @Test
@@ -76,20 +74,22 @@ class FenceRelayTest {
     void uploadsThatOverlapAreAllWitnesses() {
         var slow = new Witness(0, "slow", 10, 40);
         var fast = new Witness(0, "fast", 20, 30);
-        var report = new FenceReport(Phase.EXTENDED, false, 0, List.of(), List.of(new Witness(0, "earlier", 5, 19), fast, slow));
+        var report = new FenceReport(
+                Phase.EXTENDED, false, 0, List.of(), List.of(new Witness(0, "earlier", 5, 19), fast, slow));
 
-        assertThat(summarizeReports(List.of(report), OWNERS).witnesses())
-                .containsExactly(slow, fast);
+        assertThat(summarizeReports(List.of(report), OWNERS).witnesses()).containsExactly(slow, fast);
     }
 
     @Test
     void clusterServesWithoutAllComparisonsOnlyIfNoOwnerReachesTheBucket() {
         var unreachable = new FenceReport(Phase.UNCHECKED, true, 0, List.of(), List.of());
 
-        assertThat(summarizeReports(List.of(unreachable, createReport(1, EPOCH, Phase.CHECKED)), OWNERS).phase())
+        assertThat(summarizeReports(List.of(unreachable, createReport(1, EPOCH, Phase.CHECKED)), OWNERS)
+                        .phase())
                 .isEqualTo(Phase.UNCHECKED);
         assertThat(summarizeReports(List.of(unreachable), OWNERS).phase()).isEqualTo(Phase.UNCHECKED);
-        assertThat(summarizeReports(List.of(unreachable, unreachable, FenceReport.EMPTY), OWNERS).phase())
+        assertThat(summarizeReports(List.of(unreachable, unreachable, FenceReport.EMPTY), OWNERS)
+                        .phase())
                 .isEqualTo(Phase.COMPARED);
     }
 
@@ -106,7 +106,8 @@ class FenceRelayTest {
         var connection = new RecordingConnection();
         ClusterView endedView = createView(endedViewVersion, openNode, createNode(2, 1));
         Heartbeat heartbeat = createHeartbeat(restartedNode, 1, FenceReport.EMPTY);
-        detector.recordHeartbeat(openConnection, createHeartbeat(openNode, endedViewVersion, createOpenReport(endedView)));
+        detector.recordHeartbeat(
+                openConnection, createHeartbeat(openNode, endedViewVersion, createOpenReport(endedView)));
         detector.recordHeartbeat(connection, heartbeat);
 
         // So far, the open store may have ended before the restart.
@@ -184,6 +185,7 @@ class FenceRelayTest {
     }
 
     private static FenceReport createReport(int containerId, long epoch, Phase phase) {
-        return new FenceReport(Phase.UNCHECKED, false, 0, List.of(new ContainerPhase(containerId, epoch, phase)), List.of());
+        return new FenceReport(
+                Phase.UNCHECKED, false, 0, List.of(new ContainerPhase(containerId, epoch, phase)), List.of());
     }
 }

@@ -1,13 +1,13 @@
 package io.tierstream.protocol.message;
 
-import io.tierstream.protocol.model.ClusterView;
-import org.jspecify.annotations.Nullable;
 import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.model.ClusterView;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the stores tell each other, through the voters, about their fence chains in the buckets. */
 public sealed interface FenceMessage extends Message {

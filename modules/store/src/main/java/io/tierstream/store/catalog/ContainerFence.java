@@ -1,7 +1,5 @@
 package io.tierstream.store.catalog;
 
-import io.tierstream.protocol.runtime.Timer;
-import org.jspecify.annotations.Nullable;
 import io.tierstream.protocol.message.FenceMessage.Phase;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.ProblemCode;
@@ -9,12 +7,14 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ProblemRegistry;
+import io.tierstream.protocol.runtime.Timer;
 import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.index.Tasks;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one history of a container continue, in the current buckets. A new owner checks that its log contains every record and

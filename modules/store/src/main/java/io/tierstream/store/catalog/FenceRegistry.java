@@ -1,18 +1,18 @@
 package io.tierstream.store.catalog;
 
-import java.util.HashSet;
-import java.util.Set;
-import io.tierstream.protocol.model.ClusterView;
-import org.jspecify.annotations.Nullable;
 import io.tierstream.protocol.message.FenceMessage.ContainerPhase;
 import io.tierstream.protocol.message.FenceMessage.FenceReport;
 import io.tierstream.protocol.message.FenceMessage.FenceState;
 import io.tierstream.protocol.message.FenceMessage.Phase;
 import io.tierstream.protocol.message.FenceMessage.Witness;
+import io.tierstream.protocol.model.ClusterView;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a store process knows about the fence chains of its cluster. Heartbeats exchange it with the other stores. It is only in
@@ -53,7 +53,8 @@ public final class FenceRegistry {
     public synchronized void applyState(FenceState state) {
         witnesses = Witness.selectNewest(Stream.concat(witnesses.stream(), state.witnesses().stream()));
         if (!isOpen()) {
-            clusterPhase = state.phase() == Phase.UNCHECKED && hasReached(Phase.COMPARED) ? Phase.COMPARED : state.phase();
+            clusterPhase =
+                    state.phase() == Phase.UNCHECKED && hasReached(Phase.COMPARED) ? Phase.COMPARED : state.phase();
             awaitedContainerIds = state.awaitedContainerIds();
         }
     }

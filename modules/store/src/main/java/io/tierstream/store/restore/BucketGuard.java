@@ -1,8 +1,7 @@
 package io.tierstream.store.restore;
 
-import io.tierstream.protocol.message.FenceMessage.FenceReport;
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.message.FenceMessage.FenceReport;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
@@ -31,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a node change its bucket only while its cluster is the {@link BucketOwner}. A new cluster claims a bucket without a
