@@ -40,7 +40,7 @@ class BatchingTest extends StoreFixture {
         assertThat(writer.received.getMessages(AppendResult.class))
                 .extracting(AppendResult::requestIntervalMicros)
                 .startsWith(0)
-                .endsWith(350);
+                .endsWith(494);
         assertThat(observedMessageCounts).hasSizeBetween(6, 8);
         assertThat(reader.getEvents()).hasSize(150 * 500);
     }

@@ -1,5 +1,7 @@
 package io.tierstream.client.writer;
 
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import io.tierstream.client.cluster.SegmentMap;
 import io.tierstream.protocol.model.KeyRouter;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -24,8 +26,11 @@ final class BufferCredits {
     private final KeyRouter keyRouter;
     private final Supplier<SegmentMap> segments;
     private final Account total = new Account();
-    private final Map<Integer, Account> accountsByContainerId = new HashMap<>(0);
+    private final IntObjectMap<Account> accountsByContainerId = new IntObjectHashMap<>(2);
     private @Nullable EventRouter router;
+
+    /** The map of the last routing. A waiting event is routed again after a split. */
+    private @Nullable SegmentMap routedSegments;
 
     /** Bytes that the appending thread charges and the loop releases. */
     static final class Account {
@@ -100,7 +105,7 @@ final class BufferCredits {
 
     /** Names the range and container of an event that was not admitted, with the bytes that they hold. */
     String describeLimit(EncodedEvent event) {
-        SegmentInfo segment = findSegment(segments.get(), event);
+        SegmentInfo segment = findSegment(event);
         Account account = findAccount(event);
         return "the key is in range=%s of containerId=%d; pendingBytes=%d%s"
                 .formatted(
@@ -115,20 +120,27 @@ final class BufferCredits {
     }
 
     private @Nullable Account findAccount(EncodedEvent event) {
-        if (isSharedSpace(event.getBufferBytes())) {
+        if (isSharedSpace(event.getBufferBytes()) || !segments.get().hasSeveralContainers()) {
             return null;
         }
-        SegmentMap currentSegments = segments.get();
-        return currentSegments.hasSeveralContainers()
-                ? accountsByContainerId.computeIfAbsent(
-                        findSegment(currentSegments, event).containerId(), containerId -> new Account())
-                : null;
+        int containerId = findSegment(event).containerId();
+        Account account = accountsByContainerId.get(containerId);
+        if (account == null) {
+            account = new Account();
+            accountsByContainerId.put(containerId, account);
+        }
+        return account;
     }
 
-    private SegmentInfo findSegment(SegmentMap currentSegments, EncodedEvent event) {
+    private SegmentInfo findSegment(EncodedEvent event) {
         if (router == null) {
             router = new EventRouter();
         }
-        return currentSegments.getSegment(router.findIntervalIndex(currentSegments, keyRouter, event.getArray(), 0));
+        SegmentMap currentSegments = segments.get();
+        if (event.segment == null || !currentSegments.equals(routedSegments)) {
+            routedSegments = currentSegments;
+            event.segment = currentSegments.getSegment(router.findIntervalIndex(currentSegments, keyRouter, event.getArray(), 0));
+        }
+        return event.segment;
     }
 }

@@ -4,6 +4,7 @@ import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.event.Header;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.SegmentInfo;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,10 @@ public final class EncodedEvent {
     private int length;
     private int plainLength;
     private @Nullable Bytes dictionary;
+
+    /** The segment of the key, once {@link BufferCredits} has needed it. */
+    @Nullable
+    SegmentInfo segment;
 
     private EncodedEvent() {}
 
@@ -84,6 +89,7 @@ public final class EncodedEvent {
         if (array.length < capacity) {
             array = new byte[scratch ? 2 * Integer.highestOneBit(capacity) : capacity];
         }
+        segment = null;
         length = newLength;
         plainLength = newLength;
         if (dictionary != newDictionary) {

@@ -81,9 +81,9 @@ class WriterFlowTest {
     }
 
     @Test
-    void lengthensTheRoundWithTheRootOfTheContainerCount() {
-        cluster.addContainer(0);
-        cluster.createStream("b", "c", "d");
+    void sendsNoMoreRequestsToSixContainersThanToThree() {
+        List.of(0, 1, 2).forEach(cluster::addContainer);
+        cluster.createStream("b", "c", "d", "e", "f");
         fixture.awaitResult(fixture.client.fetchView(ClientFixture.TIMEOUT));
         RecordingWriter writer = openConnectedWriter();
         cluster.requestIntervalMicros = 2000;
@@ -92,11 +92,11 @@ class WriterFlowTest {
             if (count == 200) {
                 cluster.appendRequestSizes.clear();
             }
-            writer.appendKeys("a", "b", "c", "d");
+            writer.appendKeys("a", "b", "c", "d", "e", "f");
             fixture.world.runFor(Duration.ofNanos(500_000));
         }
 
-        assertThat(cluster.appendRequestSizes).hasSizeBetween(4 * 99, 4 * 102);
+        assertThat(cluster.appendRequestSizes).hasSizeBetween(3 * 198, 3 * 204);
     }
 
     @Test

@@ -6,26 +6,33 @@ import java.util.concurrent.TimeUnit;
  * Chooses every deliberate delay on the append path: between a writer's requests, between a container's log entries, and between
  * its pushes to tail readers. It is a pure function of the load, which the delays do not change, so it cannot oscillate.
  *
- * <p>A stage that runs every {@code T} costs {@code cost / T} of CPU and adds {@code T / 2} of latency. For a given sum of delays,
- * the CPU is least when each {@code T} is proportional to the square root of its stage's cost. A round of requests costs one
- * request for each writer connection and container, so its interval grows with the root of both counts. See journal/batching.md.
+ * <p>A stage that runs every {@code T} costs {@code cost / T} of CPU and adds {@code T / 2} of latency. The CPU of requests grows with the
+ * writers, and is worth more as events fill the container, so their interval grows with the root of both. Beyond a few containers, it
+ * grows in proportion to them, so that more nodes cause no more requests. See journal/batching.md.
  */
 public final class BatchPolicy {
     public static final int MAX_WINDOW_BYTES = 4 << 20;
 
-    /** The intervals of a fully loaded container on a fast network. The first is that of one connection and one container. */
-    private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(350);
+    /** The request interval for one connection and one event a second. 64 connections and 200,000 events/s get 2.5 ms. */
+    private static final double REQUEST_INTERVAL_NANOS = 700;
 
+    /** Events a second. Below it, a container can afford a request for each event. */
+    private static final Ramp REQUEST_RAMP = new Ramp(4_000, 12_000);
+
+    /** The containers of a client beyond which its requests a second stay constant. */
+    private static final int MAX_UNSCALED_CONTAINER_COUNT = 3;
+
+    /** The intervals of a fully loaded container on a fast network. */
     private static final long CUT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long PUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-    /** Events a second. It starts where requests of single events would take a fifth of the container's loop. */
+    /** Events a second. It starts where entries of single events would keep the replicas busy. */
     private static final Ramp BUSY_RAMP = new Ramp(8_000, 24_000);
 
     /** The part of the intervals that {@link #BUSY_RAMP} gives. */
     private static final int BUSY_PERCENT = 70;
 
-    /** Events a second. Near saturation, fewer requests save as much queueing time as the longer delay adds. */
+    /** Events a second. Near saturation, fewer entries save as much queueing time as the longer delay adds. */
     private static final Ramp SATURATION_RAMP = new Ramp(50_000, 300_000);
 
     /** Microseconds that a commit spends in transit. Packets queue on such a network, so they cost more. See journal/fleet.md. */
@@ -44,7 +51,7 @@ public final class BatchPolicy {
     /**
      * The least times between the batches of one container. The first batch after a longer silence is not delayed.
      *
-     * @param requestNanos for a client that appends only to this container; see {@link #computeRoundNanos}
+     * @param requestNanos for a client that appends to few containers; see {@link #computeRoundNanos}
      */
     public record Intervals(long requestNanos, long cutNanos, long pushNanos) {
         public static final Intervals NONE = new Intervals(0, 0, 0);
@@ -59,10 +66,11 @@ public final class BatchPolicy {
     public static Intervals computeIntervals(long eventsPerSecond, int connectionCount, long transitMicros) {
         long loadPercent = BUSY_RAMP.computeShare(BUSY_PERCENT, eventsPerSecond)
                 + SATURATION_RAMP.computeShare(100 - BUSY_PERCENT, eventsPerSecond);
-        long percent = loadPercent
-                + SLOW_NETWORK_RAMP.computeShare(loadPercent * SLOW_NETWORK_EXTRA_PERCENT / 100, transitMicros);
+        long networkPercent = 100 + SLOW_NETWORK_RAMP.computeShare(SLOW_NETWORK_EXTRA_PERCENT, transitMicros);
+        long percent = loadPercent * networkPercent / 100;
+        long requestNanos = (long) (REQUEST_INTERVAL_NANOS * Math.sqrt((double) connectionCount * eventsPerSecond));
         return new Intervals(
-                (long) (Math.sqrt(connectionCount) * REQUEST_INTERVAL_NANOS) * percent / 100,
+                REQUEST_RAMP.computeShare(requestNanos, eventsPerSecond) * networkPercent / 100,
                 CUT_INTERVAL_NANOS * percent / 100,
                 PUSH_INTERVAL_NANOS * percent / 100);
     }
@@ -74,7 +82,7 @@ public final class BatchPolicy {
      * @param containerCount the containers to which the client sends in a round
      */
     public static long computeRoundNanos(long requestNanos, double containerCount, long maxDelayNanos) {
-        return Math.min((long) (requestNanos * Math.sqrt(Math.max(containerCount, 1))), maxDelayNanos);
+        return Math.min((long) (requestNanos * Math.max(containerCount / MAX_UNSCALED_CONTAINER_COUNT, 1)), maxDelayNanos);
     }
 
     /** Returns the time whose deliveries a connection may have in flight, given its round trip without waiting. */

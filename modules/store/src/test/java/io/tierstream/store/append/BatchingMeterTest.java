@@ -16,13 +16,13 @@ class BatchingMeterTest {
     void lengthensTheIntervalsWithTheEventRate(int eventsPerMilli, int expectedPercent) {
         recordOneSecond(eventsPerMilli, 1);
 
-        assertThat(meter.getIntervals()).isEqualTo(scaleIntervals(expectedPercent));
+        assertIntervals(expectedPercent);
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 350", "4, 700", "64, 2800"})
-    void lengthensTheRequestIntervalWithTheRootOfTheConnectionCount(int connectionCount, long expectedMicros) {
-        recordOneSecond(1000, connectionCount);
+    @CsvSource({"1, 250, 350", "4, 250, 700", "64, 250, 2800", "64, 40, 1120", "64, 4, 0"})
+    void lengthensTheRequestIntervalWithTheRootsOfConnectionsAndEvents(int connectionCount, int eventsPerMilli, long expectedMicros) {
+        recordOneSecond(eventsPerMilli, connectionCount);
 
         assertThat(meter.getIntervals().requestNanos()).isEqualTo(1000 * expectedMicros);
     }
@@ -46,11 +46,12 @@ class BatchingMeterTest {
 
         recordOneSecond(eventsPerMilli, 1);
 
-        assertThat(meter.getIntervals()).isEqualTo(scaleIntervals(expectedPercent));
+        assertIntervals(expectedPercent);
     }
 
-    private static Intervals scaleIntervals(long percent) {
-        return new Intervals(3_500 * percent, 10_000 * percent, 30_000 * percent);
+    private void assertIntervals(long expectedPercent) {
+        assertThat(meter.getIntervals().cutNanos()).isEqualTo(10_000 * expectedPercent);
+        assertThat(meter.getIntervals().pushNanos()).isEqualTo(30_000 * expectedPercent);
     }
 
     private void recordOneSecond(int eventsPerMilli, int connectionCount) {
