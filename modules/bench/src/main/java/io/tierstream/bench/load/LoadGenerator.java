@@ -3,6 +3,7 @@ package io.tierstream.bench.load;
 import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.payload.EventStamp;
+import io.tierstream.bench.payload.InputPrefetcher;
 import io.tierstream.client.AppendCallback;
 import io.tierstream.client.EventWriter;
 import io.tierstream.protocol.model.ErrorCode;
@@ -42,6 +43,7 @@ public final class LoadGenerator implements AppendCallback {
 
     private final KeySpace keySpace;
     private final RunClock clock;
+    private final InputPrefetcher prefetcher;
     private final EventSink[] writers;
     private final int[] writerIndexes;
 
@@ -60,6 +62,16 @@ public final class LoadGenerator implements AppendCallback {
     private volatile long endMicros = Long.MAX_VALUE;
     private volatile long abandonMicros = Long.MAX_VALUE;
     private volatile boolean abandoned;
+
+    /** The events that one thread has drawn and is about to send. */
+    private static final class Burst {
+        final int[] keyIndexes = new int[MAX_BURST_EVENTS];
+        final long[] dueMicros = new long[MAX_BURST_EVENTS];
+        int eventCount;
+
+        /** Keeps the compiler from removing the prefetching loads. */
+        int loadedSum;
+    }
 
     /** Prepares threads that send {@code flows} until the end of the run. */
     public LoadGenerator(
@@ -83,6 +95,7 @@ public final class LoadGenerator implements AppendCallback {
 
         this.keySpace = keySpace;
         this.clock = clock;
+        this.prefetcher = options.payloadFormat().getPrefetcher(options.seed(), keySpace.getKeys());
         this.writers = writerSet.sinks().toArray(EventSink[]::new);
         int keyCount = keySpace.getKeyCount();
         this.writerIndexes =
@@ -245,6 +258,7 @@ public final class LoadGenerator implements AppendCallback {
 
     private void sendEvents(Schedule[] schedules, Function<EventStamp, byte[]> encoder) {
         long wakeIntervalMicros = Math.max(MIN_WAKE_INTERVAL_MICROS, WAKE_INTERVAL_MICROS_PER_THREAD * threads.size());
+        var burst = new Burst();
         try {
             long wakeMicros = Long.MIN_VALUE / 2;
             while (failure.get() == null) {
@@ -261,8 +275,10 @@ public final class LoadGenerator implements AppendCallback {
                     wakeMicros = clock.getMicros();
                 } else {
                     // Every event of a burst counts with the lag of the first, which is the greatest at its start.
-                    int eventCount = sendBurst(schedules, Math.min(nowMicros, endMicros - 1), encoder);
-                    sendLags.recordLatencies(dueMicros, nowMicros, eventCount);
+                    drawBurst(schedules, Math.min(nowMicros, endMicros - 1), burst);
+                    prefetchBurst(burst);
+                    sendBurst(burst, encoder);
+                    sendLags.recordLatencies(dueMicros, nowMicros, burst.eventCount);
                 }
             }
         } catch (RuntimeException exception) {
@@ -270,17 +286,37 @@ public final class LoadGenerator implements AppendCallback {
         }
     }
 
-    /** Sends events that are due by {@code limitMicros}, and returns their number. */
-    private int sendBurst(Schedule[] schedules, long limitMicros, Function<EventStamp, byte[]> encoder) {
-        long valueBytes = 0;
-        int eventCount = 0;
-        for (; eventCount < MAX_BURST_EVENTS; eventCount++) {
+    /** Fills {@code burst} with events that are due by {@code limitMicros}. */
+    private static void drawBurst(Schedule[] schedules, long limitMicros, Burst burst) {
+        for (burst.eventCount = 0; burst.eventCount < MAX_BURST_EVENTS; burst.eventCount++) {
             Schedule schedule = selectEarliest(schedules);
-            long dueMicros = schedule.getDueMicros();
-            if (dueMicros > limitMicros) {
-                break;
+            if (schedule.getDueMicros() > limitMicros) {
+                return;
             }
-            int keyIndex = schedule.takeKeyIndex();
+            burst.dueMicros[burst.eventCount] = schedule.getDueMicros();
+            burst.keyIndexes[burst.eventCount] = schedule.takeKeyIndex();
+        }
+    }
+
+    /** Each table of keys is a cache miss for most events. These loops overlap the misses of a whole burst. */
+    private void prefetchBurst(Burst burst) {
+        int sum = 0;
+        for (int index = 0; index < burst.eventCount; index++) {
+            int keyIndex = burst.keyIndexes[index];
+            sum += sentCounts.getPlain(counterIndexes[keyIndex]) + writerIndexes[keyIndex] + keySpace.getKeyBytes(keyIndex).length;
+        }
+        for (int index = 0; index < burst.eventCount; index++) {
+            int keyIndex = burst.keyIndexes[index];
+            sum += prefetcher.prefetchInputs(keyIndex, sentCounts.getPlain(counterIndexes[keyIndex]));
+        }
+        burst.loadedSum += sum;
+    }
+
+    private void sendBurst(Burst burst, Function<EventStamp, byte[]> encoder) {
+        long valueBytes = 0;
+        for (int index = 0; index < burst.eventCount; index++) {
+            int keyIndex = burst.keyIndexes[index];
+            long dueMicros = burst.dueMicros[index];
             int counterIndex = counterIndexes[keyIndex];
             int sequence = sentCounts.getPlain(counterIndex);
             sentCounts.setRelease(counterIndex, sequence + 1);
@@ -289,7 +325,6 @@ public final class LoadGenerator implements AppendCallback {
             valueBytes += value.length;
         }
         sentValueBytes.add(valueBytes);
-        return eventCount;
     }
 
     private static Schedule selectEarliest(Schedule[] schedules) {

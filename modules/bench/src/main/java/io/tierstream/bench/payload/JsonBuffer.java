@@ -20,6 +20,8 @@ final class JsonBuffer {
 
     /** Constant text. */
     static final class Text {
+        private static final int CACHE_LINE_BYTES = 64;
+
         private final byte[] content;
 
         Text(byte[] content) {
@@ -32,6 +34,15 @@ final class JsonBuffer {
 
         void copyTo(byte[] output, int outputIndex) {
             System.arraycopy(content, 0, output, outputIndex, content.length);
+        }
+
+        /** Reads a byte of each cache line, and returns their sum. */
+        int prefetchContent() {
+            int sum = content[content.length - 1];
+            for (int index = 0; index < content.length; index += CACHE_LINE_BYTES) {
+                sum += content[index];
+            }
+            return sum;
         }
     }
 

@@ -84,6 +84,11 @@ public enum PayloadFormat {
         });
     }
 
+    /** Returns the prefetcher for the encoders that have these arguments. */
+    public InputPrefetcher getPrefetcher(long seed, List<String> keys) {
+        return this == TELEMETRY ? PreparedTelemetry.getInstance(seed, keys) : InputPrefetcher.NONE;
+    }
+
     /** Returns the stamp of a value, or null when any of its bytes is wrong. */
     public @Nullable EventStamp verifyValue(long seed, byte[] value) {
         return JsonEnvelope.verifyValue(seed, value);

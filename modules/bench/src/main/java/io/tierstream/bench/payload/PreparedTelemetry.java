@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * random index, so that consecutive events of a key drift as those of {@link TelemetryGenerator} do, and a repeat is over 100 MB
  * away, beyond the reach of a compressor. Thread-safe.
  */
-final class PreparedTelemetry {
+final class PreparedTelemetry implements InputPrefetcher {
     private static final int READING_COUNT = 1 << 17;
 
     /** The pool is made of the tracks of many trucks, so that different keys have different readings. */
@@ -50,7 +50,15 @@ final class PreparedTelemetry {
 
     /** Appends the members of a JSON object, without its braces. */
     void appendMembers(JsonBuffer output, int keyIndex, int sequence, long timeMillis) {
-        JsonBuffer.Text text = readings[(firstIndexes[keyIndex] + sequence) & (READING_COUNT - 1)];
-        Truck.appendHead(output, identities[keyIndex], sequence, timeMillis).appendText(text);
+        Truck.appendHead(output, identities[keyIndex], sequence, timeMillis).appendText(getReading(keyIndex, sequence));
+    }
+
+    @Override
+    public int prefetchInputs(int keyIndex, int sequence) {
+        return identities[keyIndex].prefetchContent() + getReading(keyIndex, sequence).prefetchContent();
+    }
+
+    private JsonBuffer.Text getReading(int keyIndex, int sequence) {
+        return readings[(firstIndexes[keyIndex] + sequence) & (READING_COUNT - 1)];
     }
 }
