@@ -16,9 +16,6 @@ public final class BatchPolicy {
     /** The request interval for one connection and one event a second. 64 connections and 200,000 events/s get 2.5 ms. */
     private static final double REQUEST_INTERVAL_NANOS = 700;
 
-    /** Events a second. Below it, a container can afford a request for each event. */
-    private static final Ramp REQUEST_RAMP = new Ramp(4_000, 12_000);
-
     /** The containers of a client beyond which its requests a second stay constant. */
     private static final int MAX_UNSCALED_CONTAINER_COUNT = 3;
 
@@ -26,10 +23,10 @@ public final class BatchPolicy {
     private static final long CUT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long PUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-    /** Events a second. It starts where entries of single events would keep the replicas busy. */
+    /** Events a second. Below it, a container can afford a request and an entry for each event. */
     private static final Ramp BUSY_RAMP = new Ramp(8_000, 24_000);
 
-    /** The part of the intervals that {@link #BUSY_RAMP} gives. */
+    /** The part of the last two intervals that {@link #BUSY_RAMP} gives. */
     private static final int BUSY_PERCENT = 70;
 
     /** Events a second. Near saturation, fewer entries save as much queueing time as the longer delay adds. */
@@ -70,7 +67,7 @@ public final class BatchPolicy {
         long percent = loadPercent * networkPercent / 100;
         long requestNanos = (long) (REQUEST_INTERVAL_NANOS * Math.sqrt((double) connectionCount * eventsPerSecond));
         return new Intervals(
-                REQUEST_RAMP.computeShare(requestNanos, eventsPerSecond) * networkPercent / 100,
+                BUSY_RAMP.computeShare(requestNanos, eventsPerSecond) * networkPercent / 100,
                 CUT_INTERVAL_NANOS * percent / 100,
                 PUSH_INTERVAL_NANOS * percent / 100);
     }
