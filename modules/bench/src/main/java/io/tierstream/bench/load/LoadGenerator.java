@@ -303,7 +303,9 @@ public final class LoadGenerator implements AppendCallback {
         int sum = 0;
         for (int index = 0; index < burst.eventCount; index++) {
             int keyIndex = burst.keyIndexes[index];
-            sum += sentCounts.getPlain(counterIndexes[keyIndex]) + writerIndexes[keyIndex] + keySpace.getKeyBytes(keyIndex).length;
+            sum += sentCounts.getPlain(counterIndexes[keyIndex])
+                    + writerIndexes[keyIndex]
+                    + keySpace.getKeyBytes(keyIndex).length;
         }
         for (int index = 0; index < burst.eventCount; index++) {
             int keyIndex = burst.keyIndexes[index];

@@ -55,7 +55,8 @@ final class PreparedTelemetry implements InputPrefetcher {
 
     @Override
     public int prefetchInputs(int keyIndex, int sequence) {
-        return identities[keyIndex].prefetchContent() + getReading(keyIndex, sequence).prefetchContent();
+        return identities[keyIndex].prefetchContent()
+                + getReading(keyIndex, sequence).prefetchContent();
     }
 
     private JsonBuffer.Text getReading(int keyIndex, int sequence) {

@@ -5,8 +5,6 @@ import io.netty.util.collection.IntObjectMap;
 import io.tierstream.client.cluster.SegmentMap;
 import io.tierstream.protocol.model.KeyRouter;
 import io.tierstream.protocol.model.SegmentInfo;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -139,7 +137,8 @@ final class BufferCredits {
         SegmentMap currentSegments = segments.get();
         if (event.segment == null || !currentSegments.equals(routedSegments)) {
             routedSegments = currentSegments;
-            event.segment = currentSegments.getSegment(router.findIntervalIndex(currentSegments, keyRouter, event.getArray(), 0));
+            event.segment = currentSegments.getSegment(
+                    router.findIntervalIndex(currentSegments, keyRouter, event.getArray(), 0));
         }
         return event.segment;
     }

@@ -21,6 +21,7 @@ public final class BatchPolicy {
 
     /** The intervals of a fully loaded container on a fast network. */
     private static final long CUT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
     private static final long PUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
     /** Events a second. Below it, a container can afford a request and an entry for each event. */
@@ -79,7 +80,8 @@ public final class BatchPolicy {
      * @param containerCount the containers to which the client sends in a round
      */
     public static long computeRoundNanos(long requestNanos, double containerCount, long maxDelayNanos) {
-        return Math.min((long) (requestNanos * Math.max(containerCount / MAX_UNSCALED_CONTAINER_COUNT, 1)), maxDelayNanos);
+        return Math.min(
+                (long) (requestNanos * Math.max(containerCount / MAX_UNSCALED_CONTAINER_COUNT, 1)), maxDelayNanos);
     }
 
     /** Returns the time whose deliveries a connection may have in flight, given its round trip without waiting. */

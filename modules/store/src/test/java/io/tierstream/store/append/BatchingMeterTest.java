@@ -21,7 +21,8 @@ class BatchingMeterTest {
 
     @ParameterizedTest
     @CsvSource({"1, 250, 350", "4, 250, 700", "64, 250, 2800", "64, 40, 1120", "64, 4, 0"})
-    void lengthensTheRequestIntervalWithTheRootsOfConnectionsAndEvents(int connectionCount, int eventsPerMilli, long expectedMicros) {
+    void lengthensTheRequestIntervalWithTheRootsOfConnectionsAndEvents(
+            int connectionCount, int eventsPerMilli, long expectedMicros) {
         recordOneSecond(eventsPerMilli, connectionCount);
 
         assertThat(meter.getIntervals().requestNanos()).isEqualTo(1000 * expectedMicros);
