@@ -12,6 +12,9 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 - [Adaptive against fixed batching](batching.md)
 - [Compression on the append path](compression.md)
 - [Packing each value once, at the writer](value-packing.md)
+- [Linked templates beside zstd](templates.md)
+- [Calling zstd through JNI](zstd-binding.md)
+- [The tail reader's cost for each event](tail-reader.md)
 - [As few containers as the load needs](container-packing.md)
 - [The container's pipeline](container-pipeline.md)
 - [Deduplication](deduplication.md)

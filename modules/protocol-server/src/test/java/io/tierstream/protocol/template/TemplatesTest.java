@@ -9,6 +9,7 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -91,6 +92,20 @@ class TemplatesTest {
             assertThat(decodeFrame(decoder, templates, frame, sample.length))
                     .isEqualTo(decodeFrame(otherDecoder, templates, frame, sample.length));
         }
+    }
+
+    /** Journals hold both, so neither layout may change. */
+    @Test
+    void decodesStoredTemplatesAndFrames() {
+        String constants = "0004" + "025b22" + "03222c22" + "02222c" + "015d";
+        String states = "0004" + "0100030001" + "01000a0002" + "020010000300110003" + "01001c0000";
+        Templates templates = Templates.parse(Bytes.wrap(HexFormat.of().parseHex("544d504c" + constants + states)));
+        // The symbols are 2 | 2 a 7 | 1 15 1 and those of the 16 characters.
+        byte[] frame = HexFormat.of().parseHex("02" + "6869" + "72829aa7b1cf314054617506");
+        byte[] value = "[\"hi\",\"a7\",-1.2345678901234]".getBytes(UTF_8);
+
+        assertThat(encodeValue(templates, value)).isEqualTo(frame);
+        assertThat(decodeFrame(decoder, templates, frame, value.length)).isEqualTo(value);
     }
 
     @Test
