@@ -225,6 +225,19 @@ class DictionaryTest extends StoreFixture {
                 .hasSizeLessThan(TEMPLATE.length() / 4);
     }
 
+    @Test
+    void offersANewDictionaryWithinTheCheckIntervalToABusyWriter() {
+        TestConnection writer = connect().openWriter(SESSION);
+        for (int attempt = 1; attempt <= 180; attempt++) {
+            String template = attempt <= 20 ? TEMPLATE : createTemplate(2);
+            writer.send(
+                    new Append(encodeBatch(ROOT, attempt, attempt * EVENT_COUNT, template, null)),
+                    Duration.ofMillis(4));
+        }
+
+        assertThat(writer.received.getMessages(DictionaryOffered.class)).hasSize(2);
+    }
+
     private TestConnection openWriter(WriterSession session, Bytes dictionary) {
         TestConnection writer = connect().openWriter(session);
         writer.send(new SetDictionary(0, dictionary));

@@ -6,7 +6,6 @@ import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.codec.TrainedDictionary;
 import io.tierstream.protocol.event.AppendBatch;
 import io.tierstream.protocol.event.EventRecord;
-import io.tierstream.protocol.event.PackedRecords;
 import io.tierstream.protocol.message.AppendMessage.DictionaryOffered;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.runtime.Connection;
@@ -41,6 +40,12 @@ final class DictionaryTrainer {
 
     private static final long MIN_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MAX_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(16);
+
+    /**
+     * A dictionary is checked before its interval ends after this many times the least bytes. They count as sent, so values that it no
+     * longer shrinks bring the check forward.
+     */
+    private static final int EARLY_CHECK_FACTOR = 32;
 
     /** A scope that has had no append for this long gives way to another. */
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -97,7 +102,7 @@ final class DictionaryTrainer {
             long nowNanos) {
         int recordsIndex = AppendBatch.getRecordsIndex(batches, index);
         int endIndex = AppendBatch.getEndIndex(batches, index);
-        int batchBytes = endIndex - index + PackedRecords.computeGrowth(batches, recordsIndex, endIndex);
+        int batchBytes = endIndex - index;
         Scope scope = session.scope;
         if (scope == null || scope.removed || scope.streamId != streamId) {
             session.unscopedBytes += batchBytes;
@@ -111,7 +116,7 @@ final class DictionaryTrainer {
         }
         scope.lastAppendNanos = nowNanos;
         scope.bytesSinceCheck += batchBytes;
-        if (nowNanos - scope.nextCheckNanos >= 0 && scope.bytesSinceCheck >= minBytesPerCheck && !scope.checking) {
+        if (isCheckDue(scope, nowNanos)) {
             int recordIndex = recordsIndex;
             for (int count = 0; count < MAX_SAMPLES_PER_BATCH && recordIndex < endIndex && !scope.checking; count++) {
                 addSample(scope, copyValue(batches, recordIndex, dictionary));
@@ -126,6 +131,13 @@ final class DictionaryTrainer {
                     scope.dictionaryTimeMicros,
                     scope.dictionary.content()));
         }
+    }
+
+    private boolean isCheckDue(Scope scope, long nowNanos) {
+        if (nowNanos - scope.nextCheckNanos >= 0) {
+            return !scope.checking && scope.bytesSinceCheck >= minBytesPerCheck;
+        }
+        return !scope.checking && scope.dictionary != null && scope.bytesSinceCheck >= EARLY_CHECK_FACTOR * minBytesPerCheck;
     }
 
     private @Nullable Scope openScope(WriterHandle session, ScopeKey key, long nowNanos) {
