@@ -137,7 +137,9 @@ final class DictionaryTrainer {
         if (nowNanos - scope.nextCheckNanos >= 0) {
             return !scope.checking && scope.bytesSinceCheck >= minBytesPerCheck;
         }
-        return !scope.checking && scope.dictionary != null && scope.bytesSinceCheck >= EARLY_CHECK_FACTOR * minBytesPerCheck;
+        return !scope.checking
+                && scope.dictionary != null
+                && scope.bytesSinceCheck >= EARLY_CHECK_FACTOR * minBytesPerCheck;
     }
 
     private @Nullable Scope openScope(WriterHandle session, ScopeKey key, long nowNanos) {
