@@ -1,5 +1,8 @@
 package io.tierstream.simulation;
 
+import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -139,6 +142,40 @@ class BucketAuditTest {
 
         assertThat(scenario.restoreCluster().missingChunks().objectKeys()).isEmpty();
         appendRounds(0, ROUND_COUNT);
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(EVENT_COUNT);
+    }
+
+    @Test
+    void deduplicatesResendsIfFingerprintsVanishAfterTheirCheck() {
+        writeHistory();
+        startClusterOnCopy(stopCluster(), _ -> {});
+        List<Runnable> restoreActions = new ArrayList<>();
+        scenario.world.getNetwork().addObserver((_, _, _, message) -> {
+            if (restoreActions.isEmpty()
+                    && message instanceof Request request
+                    && request.body() instanceof AddRestoredStream) {
+                restoreActions.add(getBucket().removeObjects(key -> key.endsWith(".fingerprints")));
+            }
+        });
+        assertThat(runRestore()).isNotEmpty();
+
+        restoreActions.getFirst().run();
+
+        assertThat(scenario.restoreCluster().missingChunks().objectKeys()).isEmpty();
+        appendRounds(0, ROUND_COUNT);
+        assertThat(scenario.readEvents(STREAM_NAME)).hasSize(EVENT_COUNT);
+    }
+
+    @Test
+    void restoreContinuesWithoutFingerprintsThatAreDeclaredLost() {
+        writeHistory();
+        SimulatedObjectStore original = stopCluster();
+        startClusterOnCopy(
+                original,
+                copy -> listKeys(original, ".fingerprints").forEach(key -> scenario.putObject(copy, key, new byte[1])));
+
+        assertThat(runRestore()).isEmpty();
+
         assertThat(scenario.readEvents(STREAM_NAME)).hasSize(EVENT_COUNT);
     }
 

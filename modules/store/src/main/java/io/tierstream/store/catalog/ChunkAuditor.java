@@ -1,5 +1,6 @@
 package io.tierstream.store.catalog;
 
+import io.tierstream.store.index.LostObjects;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.message.RestoreMessage.AuditChunks;
 import io.tierstream.protocol.message.RestoreMessage.ChunkAudit;
@@ -49,27 +50,21 @@ public final class ChunkAuditor {
     /** "PAR1", the last bytes of a Parquet file. */
     private static final int PARQUET_MAGIC = 0x50415231;
 
-    /** An operator replaces a fingerprint object that is lost for good by one of this size. */
-    private static final long PLACEHOLDER_BYTES = 1;
-
-    /** Follows the key of a pack that an operator declares lost. A placeholder would overwrite the pack's intact pages. */
-    private static final String LOSS_MARKER_SUFFIX = ".lost";
-
     /** A day, with the default interval. */
     private static final int INTERVALS_BETWEEN_PASSES = 2880;
 
     private final ContainerContext context;
     private final BucketClient bucket;
-    private final ObjectStore objectStore;
+    private final LostObjects lostObjects;
     private final ProblemRegistry.Reporter reporter;
     private IndexKey backgroundKey = IndexRange.ALL.firstKey();
     private int pausedIntervalCount;
     private boolean problemRaised;
 
-    public ChunkAuditor(ContainerContext context, Catalog catalog, ObjectStore objectStore) {
+    public ChunkAuditor(ContainerContext context, Catalog catalog) {
         this.context = context;
         this.bucket = catalog.getBucket();
-        this.objectStore = objectStore;
+        this.lostObjects = new LostObjects(bucket, context.config().catalog().pageCapacity());
         this.reporter = context.loop().getProblemRegistry().createReporter(ProblemCode.CHUNK_DAMAGED);
         var _ = catalog.awaitOpened().thenRun(this::scheduleStep);
     }
@@ -79,50 +74,12 @@ public final class ChunkAuditor {
         IndexRange all = request.fingerprintsOnly() ? IndexRange.ofFingerprintsFrom(0) : IndexRange.ALL;
         var range = new IndexRange(decodeCursor(request.cursor(), all), all.lastKey());
         return request.fingerprintsOnly()
-                ? auditFingerprints(range, new HashSet<>())
-                : auditPage(range, true, createCache(), Set.of());
+                ? lostObjects.searchIndex((cache, lostPages) -> auditPage(range, true, cache, lostPages))
+                : auditPage(range, true, lostObjects.createCache(), Set.of());
     }
 
     public void close() {
         reporter.clearProblem();
-    }
-
-    private CompletableFuture<ChunkAudit> auditFingerprints(IndexRange range, Set<PageReference> lostPages) {
-        List<PageReference> damagedPages = new ArrayList<>();
-        PageCache cache = createCache();
-        cache.setFailureListener((page, code) -> {
-            if (code == ErrorCode.OBJECT_NOT_FOUND || code == ErrorCode.DATA_CORRUPT) {
-                damagedPages.add(page);
-            }
-        });
-        return auditPage(range, true, cache, lostPages)
-                .exceptionallyCompose(failure -> indicatesDamage(failure) && !damagedPages.isEmpty()
-                        ? requireLossDeclaration(damagedPages.getLast()).thenCompose(page -> {
-                            lostPages.add(page);
-                            return auditFingerprints(range, lostPages);
-                        })
-                        : CompletableFuture.failedFuture(failure));
-    }
-
-    private CompletableFuture<PageReference> requireLossDeclaration(PageReference page) {
-        String markerKey = page.objectKey() + LOSS_MARKER_SUFFIX;
-        return fetchSize(markerKey, false).thenApply(size -> {
-            if (size == 0) {
-                throw new TierstreamException(
-                        ErrorCode.OBJECT_NOT_FOUND,
-                        ("the index pack with key=%s is missing or damaged, so resends could be stored twice; copy it into the"
-                                        + " bucket, or store one byte under key=%s if it is lost for good, and run the restore again")
-                                .formatted(page.objectKey(), markerKey));
-            }
-            return page;
-        });
-    }
-
-    /** Each search has its own cache, so that it reads the bucket, and evicts no page of the readers. */
-    private PageCache createCache() {
-        long cacheBytes =
-                PageCache.getMinCapacityBytes(context.config().catalog().pageCapacity());
-        return new PageCache(bucket, () -> cacheBytes);
     }
 
     /**
@@ -145,7 +102,7 @@ public final class ChunkAuditor {
                 .whenComplete((audit, failure) -> {
                     if (failure == null) {
                         updateProblem(range.firstKey(), describeFirstObject(audit.missingParts()));
-                    } else if (indicatesDamage(failure)) {
+                    } else if (LostObjects.indicatesDamage(failure)) {
                         updateProblem(
                                 range.firstKey(),
                                 Completions.unwrapFailure(failure).getMessage());
@@ -164,11 +121,6 @@ public final class ChunkAuditor {
             problemRaised = false;
             reporter.clearProblem();
         }
-    }
-
-    private static boolean indicatesDamage(Throwable failure) {
-        return Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)
-                || Completions.hasCode(failure, ErrorCode.DATA_CORRUPT);
     }
 
     private static @Nullable String describeFirstObject(List<MissingPart> missing) {
@@ -212,7 +164,7 @@ public final class ChunkAuditor {
             return CompletableFuture.completedFuture(null);
         }
         IndexKey firstKey = backgroundKey;
-        return auditPage(new IndexRange(firstKey, IndexRange.ALL.lastKey()), problemRaised, createCache(), Set.of())
+        return auditPage(new IndexRange(firstKey, IndexRange.ALL.lastKey()), problemRaised, lostObjects.createCache(), Set.of())
                 .thenAccept(audit -> {
                     if (audit.missingParts().isEmpty() && firstKey.equals(backgroundKey)) {
                         backgroundKey = decodeCursor(audit.nextCursor(), IndexRange.ALL);
@@ -248,10 +200,10 @@ public final class ChunkAuditor {
         if (exceedsSize(entry, objectBytes)) {
             return CompletableFuture.completedFuture(false);
         }
-        return pagesRead && objectBytes != PLACEHOLDER_BYTES && entry instanceof FingerprintEntry found
+        return pagesRead && objectBytes != LostObjects.PLACEHOLDER_BYTES && entry instanceof FingerprintEntry found
                 ? FingerprintVerifier.verifyPages(bucket, found.fingerprints())
                         .thenApply(_ -> true)
-                        .exceptionallyCompose(failure -> indicatesDamage(failure)
+                        .exceptionallyCompose(failure -> LostObjects.indicatesDamage(failure)
                                 ? CompletableFuture.completedFuture(false)
                                 : CompletableFuture.failedFuture(failure))
                 : CompletableFuture.completedFuture(true);
@@ -261,7 +213,7 @@ public final class ChunkAuditor {
         return switch (entry) {
             case SliceEntry found -> found.slice().byteOffset() + found.slice().byteLength() > objectBytes;
             case FingerprintEntry(long _, WindowFingerprints window) ->
-                objectBytes != PLACEHOLDER_BYTES
+                objectBytes != LostObjects.PLACEHOLDER_BYTES
                         && window.getPageOffset(window.pageLengths().size()) > objectBytes;
             default -> false;
         };
@@ -269,7 +221,7 @@ public final class ChunkAuditor {
 
     /** Returns 0 for an absent object, and if {@code footerRead}, for a chunk that does not end with its footer, which SQL needs. */
     private CompletableFuture<Long> fetchSize(String key, boolean footerRead) {
-        return bucket.sendRequest(() -> objectStore.getObjectSize(key))
+        return bucket.fetchSize(key)
                 .thenCompose(size -> footerRead && size >= Integer.BYTES
                         ? bucket.readRange(
                                 key,

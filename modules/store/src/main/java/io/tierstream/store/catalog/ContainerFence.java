@@ -36,6 +36,8 @@ final class ContainerFence implements UploadFence {
     /** A first check that takes longer counts as unanswered until it ends. */
     private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    private static final long SPREAD_NANOS_PER_WITNESS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private static final long CHECK_TIMER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A running owner checks once in each check interval. The others allow for its requests and their retries. */
@@ -90,6 +92,7 @@ final class ContainerFence implements UploadFence {
         }
         return (phase == Phase.EXTENDED ? CompletableFuture.<Void>completedFuture(null) : takeOverChain())
                 .thenCompose(_ -> awaitCluster(Phase.EXTENDED))
+                .thenCompose(_ -> spreadOpening())
                 .thenRun(() -> {
                     open = true;
                     openNanos = context.getLoop().getNanos();
@@ -251,6 +254,17 @@ final class ContainerFence implements UploadFence {
     private void setPhase(Phase newPhase, boolean answered) {
         phase = newPhase;
         registry.setPhase(context.keys(), newPhase, answered);
+    }
+
+    /**
+     * Containers that open together would each read the record of every other. The first manifests displace those witnesses, so
+     * the later containers read only a few.
+     */
+    private CompletableFuture<Void> spreadOpening() {
+        int excessCount = registry.getWitnesses(0).size() - Tasks.MAX_PARALLEL_TASKS;
+        return excessCount > 0
+                ? context.bucket().awaitDelay(context.getLoop().getRandom().nextLong(excessCount * SPREAD_NANOS_PER_WITNESS))
+                : CompletableFuture.completedFuture(null);
     }
 
     private CompletableFuture<Void> awaitCluster(Phase clusterPhase) {

@@ -1,5 +1,6 @@
 package io.tierstream.store.fingerprint;
 
+import io.tierstream.store.index.LostObjects;
 import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.FingerprintMessage.FindFingerprints;
 import io.tierstream.protocol.message.FingerprintMessage.FoundFingerprints;
@@ -39,7 +40,7 @@ public final class FingerprintService {
         this.state = context.state();
         this.untiered = new UntieredFingerprints(context, bucket, cacheBytes);
         this.tiered = new TieredFingerprints(index, bucket, state.getRetention(), cacheBytes);
-        this.rebuilder = new WriterEntryRebuilder(tiered);
+        this.rebuilder = new WriterEntryRebuilder(tiered, state.getCatalog(), new LostObjects(bucket, context.config().catalog().pageCapacity()));
         this.tieredSearches = new LoadingCache<>(cacheBytes, TieredSearch::queryBytes);
     }
 

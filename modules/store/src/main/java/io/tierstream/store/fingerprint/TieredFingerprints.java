@@ -1,5 +1,6 @@
 package io.tierstream.store.fingerprint;
 
+import io.tierstream.store.index.PageReference;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tierstream.protocol.codec.Checksums;
@@ -46,7 +47,7 @@ final class TieredFingerprints {
     /** Searches some windows from {@code maxWindowNumber} back. Returns the number of the next one, or 0 if none remains. */
     CompletableFuture<Long> searchWindows(long maxWindowNumber, FingerprintMatcher matcher) {
         FindFingerprints query = matcher.getQuery();
-        return listWindows(query.streamId(), query.minWindowNumber(), maxWindowNumber)
+        return listWindows(index, IndexRange.ofFingerprints(query.streamId(), query.minWindowNumber(), maxWindowNumber), Set.of())
                 .thenCompose(entries -> Tasks.mapInParallel(
                                 entries.stream()
                                         .filter(entry -> mayMatch(entry.fingerprints(), query))
@@ -56,11 +57,8 @@ final class TieredFingerprints {
     }
 
     /** Returns the newest of a stream's windows in a range. See {@link #getNextWindowNumber}. */
-    CompletableFuture<List<FingerprintEntry>> listWindows(long streamId, long minWindowNumber, long maxWindowNumber) {
-        return index.findEntries(
-                        IndexRange.ofFingerprints(streamId, minWindowNumber, maxWindowNumber),
-                        _ -> true,
-                        WINDOWS_PER_STEP)
+    static CompletableFuture<List<FingerprintEntry>> listWindows(IndexReader index, IndexRange range, Set<PageReference> skippedPages) {
+        return index.findEntries(range, _ -> true, skippedPages, WINDOWS_PER_STEP)
                 .thenApply(entries ->
                         entries.stream().map(FingerprintEntry.class::cast).toList());
     }

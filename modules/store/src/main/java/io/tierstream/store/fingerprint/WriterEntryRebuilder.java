@@ -1,5 +1,9 @@
 package io.tierstream.store.fingerprint;
 
+import io.tierstream.store.state.CatalogState;
+import io.tierstream.store.index.IndexReader;
+import io.tierstream.store.index.IndexRange;
+import io.tierstream.store.index.LostObjects;
 import io.tierstream.protocol.message.FingerprintMessage.RebuildWriterEntries;
 import io.tierstream.protocol.message.FingerprintMessage.RebuiltWriterEntries;
 import io.tierstream.protocol.model.ErrorCode;
@@ -27,18 +31,20 @@ import org.slf4j.LoggerFactory;
  * restored events, whereas the entries of the lost cluster also covered the untiered ones. Confined to the container's loop.
  */
 final class WriterEntryRebuilder {
-    private static final Logger LOGGER = LoggerFactory.getLogger(WriterEntryRebuilder.class);
-
     /** Precedes every session of the restored cluster, whose epochs start again. */
     private static final long RESTORED_EPOCH = 0;
 
     private final TieredFingerprints tiered;
+    private final CatalogState catalog;
+    private final LostObjects lostObjects;
 
     /** By stream id, until the last page has been served. A scan can outlast a request, whose repeat then waits for the same one. */
     private final Map<Long, CompletableFuture<Scan>> scans = new HashMap<>();
 
-    WriterEntryRebuilder(TieredFingerprints tiered) {
+    WriterEntryRebuilder(TieredFingerprints tiered, CatalogState catalog, LostObjects lostObjects) {
         this.tiered = tiered;
+        this.catalog = catalog;
+        this.lostObjects = lostObjects;
     }
 
     CompletableFuture<RebuiltWriterEntries> rebuildEntries(RebuildWriterEntries request) {
@@ -62,15 +68,22 @@ final class WriterEntryRebuilder {
             this.streamId = streamId;
         }
 
+        /** Fails at a damaged object that is not declared lost. The stream then waits, since the entries are derived only once. */
         CompletableFuture<Scan> scanWindows() {
             var nextNumber = new AtomicLong(Long.MAX_VALUE);
-            return skipDamage(Tasks.repeatWhileTrue(() -> tiered.listWindows(streamId, 1, nextNumber.get())
+            return Tasks.repeatWhileTrue(() -> listWindows(nextNumber.get())
                             .thenCompose(windows -> {
                                 nextNumber.set(TieredFingerprints.getNextWindowNumber(windows));
                                 return Tasks.mapInParallel(windows, this::scanWindow);
                             })
-                            .thenApply(_ -> nextNumber.get() > 0)))
+                            .thenApply(_ -> nextNumber.get() > 0))
                     .thenApply(_ -> this);
+        }
+
+        private CompletableFuture<List<FingerprintEntry>> listWindows(long maxWindowNumber) {
+            IndexRange range = IndexRange.ofFingerprints(streamId, 1, maxWindowNumber);
+            return lostObjects.searchIndex((cache, lostPages) ->
+                    TieredFingerprints.listWindows(new IndexReader(catalog, cache), range, lostPages));
         }
 
         RebuiltWriterEntries createPage(String afterWriterId) {
@@ -92,7 +105,7 @@ final class WriterEntryRebuilder {
             WindowFingerprints window = entry.fingerprints();
             return Tasks.mapInParallel(
                     IntStream.range(0, window.pageLengths().size()).boxed().toList(),
-                    pageIndex -> skipDamage(tiered.loadGroups(window, pageIndex)
+                    pageIndex -> lostObjects.ignorePlaceholder(window.objectKey(), tiered.loadGroups(window, pageIndex)
                             .thenAccept(groups -> groups.forEach(stored -> addGroup(stored.group())))));
         }
 
@@ -107,21 +120,6 @@ final class WriterEntryRebuilder {
                                     first.range().span(second.range()),
                                     Math.max(first.lastSequence(), second.lastSequence()),
                                     0));
-        }
-
-        /** The restore has verified every object that is not declared lost. A wait would keep the stream unavailable forever. */
-        private CompletableFuture<Void> skipDamage(CompletableFuture<Void> step) {
-            return step.exceptionallyCompose(failure -> {
-                if (!Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)
-                        && !Completions.hasCode(failure, ErrorCode.DATA_CORRUPT)) {
-                    return CompletableFuture.failedFuture(failure);
-                }
-                LOGGER.warn(
-                        "Resends to the restored streamId={} may be stored twice: {}",
-                        streamId,
-                        Completions.unwrapFailure(failure).getMessage());
-                return CompletableFuture.completedFuture(null);
-            });
         }
     }
 }

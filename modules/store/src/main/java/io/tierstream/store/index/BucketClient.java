@@ -51,6 +51,14 @@ public final class BucketClient {
         return sendRequest(() -> decodeContent(objectStore.getObject(key), decoder));
     }
 
+    /** Returns 0 for an absent object. */
+    public CompletableFuture<Long> fetchSize(String key) {
+        return sendRequest(() -> objectStore.getObjectSize(key))
+                .exceptionallyCompose(failure -> Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)
+                        ? CompletableFuture.completedFuture(0L)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
     /** Every attempt writes the same bytes. After a failure, {@code key} must not be used again. */
     public CompletableFuture<Void> writeObject(String key, byte[] content) {
         return sendRequest(() -> objectStore.putObject(key, Unpooled.wrappedBuffer(content)));

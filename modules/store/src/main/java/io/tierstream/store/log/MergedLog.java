@@ -1,5 +1,6 @@
 package io.tierstream.store.log;
 
+import java.util.stream.LongStream;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.event.EventBlock;
@@ -39,14 +40,18 @@ public final class MergedLog {
     /** The epochs whose end is only inferred, since the next stored epoch is of a format that names no predecessor. */
     private final Set<Long> inferredEpochs;
 
+    /** Those of them after which an owner may be missing, or the next owner's first entries. */
+    private final Set<Long> doubtfulEpochs;
+
     private final LongPredicate hasKnownEnd;
 
     private record Part(long writerEpoch, long endIndex) {}
 
-    private MergedLog(StoredLog stored, LongPredicate hasKnownEnd, Set<Long> inferredEpochs) {
+    private MergedLog(StoredLog stored, LongPredicate hasKnownEnd, Set<Long> inferredEpochs, Set<Long> doubtfulEpochs) {
         this.stored = stored;
         this.hasKnownEnd = hasKnownEnd;
         this.inferredEpochs = inferredEpochs;
+        this.doubtfulEpochs = doubtfulEpochs;
         long nextFirstIndex = Long.MAX_VALUE;
         for (StoredLog.Epoch epoch : stored.listEpochs().reversed()) {
             long endIndex = nextFirstIndex == Long.MAX_VALUE
@@ -88,6 +93,7 @@ public final class MergedLog {
         List<StoredLog.Epoch> epochs = stored.listEpochs();
         Set<Long> endedEpochs = new HashSet<>();
         Set<Long> inferredEpochs = new HashSet<>();
+        Set<Long> doubtfulEpochs = new HashSet<>();
         for (int index = 1; index < epochs.size(); index++) {
             long writerEpoch = epochs.get(index).writerEpoch();
             long namedEpoch = starts.get(index)
@@ -97,13 +103,17 @@ public final class MergedLog {
                 if (starts.get(index).isPresent()
                         || (writerEpoch < incarnationEpoch
                                 && starts.subList(0, index).stream().allMatch(Optional::isEmpty))) {
-                    inferredEpochs.add(epochs.get(index - 1).writerEpoch());
+                    long previousEpoch = epochs.get(index - 1).writerEpoch();
+                    inferredEpochs.add(previousEpoch);
+                    if (starts.get(index).isEmpty() || previousEpoch + 1 < writerEpoch) {
+                        doubtfulEpochs.add(previousEpoch);
+                    }
                 }
             } else if (namedEpoch < writerEpoch) { // An owner's later incarnations name its own epoch.
                 endedEpochs.add(namedEpoch);
             }
         }
-        return new MergedLog(stored, endedEpochs::contains, inferredEpochs);
+        return new MergedLog(stored, endedEpochs::contains, inferredEpochs, doubtfulEpochs);
     }
 
     public boolean hasInferredEnds() {
@@ -112,7 +122,7 @@ public final class MergedLog {
 
     /** Returns a log in which each epoch whose end was inferred has only the entries that are proven committed. */
     public MergedLog withoutInferredEnds() {
-        return new MergedLog(stored, hasKnownEnd, Set.of());
+        return new MergedLog(stored, hasKnownEnd, Set.of(), Set.of());
     }
 
     /** Returns whether an epoch whose end is inferred has an entry from the first index of a later owner's {@code incarnation} on. */
@@ -125,7 +135,17 @@ public final class MergedLog {
 
     /** Returns a log that also has the entries that may or may not have committed before the next stored epoch. */
     public MergedLog withUnprovenEntries() {
-        return new MergedLog(stored, _ -> true, Set.of());
+        return new MergedLog(stored, _ -> true, Set.of(), Set.of());
+    }
+
+    /** Returns the first index from {@code firstIndex} on whose entry a missing owner may have replaced, or {@link Long#MAX_VALUE}. */
+    public long findDoubtfulIndex(long firstIndex) {
+        return stored.listEpochs().stream()
+                .filter(epoch -> doubtfulEpochs.contains(epoch.writerEpoch()))
+                .flatMapToLong(epoch -> LongStream.of(Math.max(firstIndex, epoch.commitIndex()))
+                        .filter(index -> partsByFirstIndex.values().stream()
+                                .anyMatch(part -> part.writerEpoch == epoch.writerEpoch() && part.endIndex > index)))
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     /** Returns the index below which every entry is proven committed. */

@@ -35,6 +35,9 @@ final class ContainerTiering {
     /** Whether a fence record names a later position than the end of the log. */
     private boolean bucketAhead;
 
+    /** Nothing from this index on proves a time, since it may follow the lost events of a missing owner. */
+    private long doubtfulIndex = Long.MAX_VALUE;
+
     private long tieredEventCount;
     private long exportedEventCount;
 
@@ -111,6 +114,7 @@ final class ContainerTiering {
     private CompletableFuture<TieringResult> compareLog(LogSnapshot log) {
         return manifests.findLaterRecord(log).thenCompose(laterRecord -> {
             bucketAhead = laterRecord.isPresent();
+            doubtfulIndex = merged.findDoubtfulIndex(log.getTieredEndIndex());
             if (manifest != null && manifest.findCommonEndIndex(log) == log.logEndIndex()) {
                 return scanWindows(manifest, log.logEndIndex()).thenCompose(source -> tierSource(source, log));
             }
@@ -151,7 +155,7 @@ final class ContainerTiering {
         var clock = new ClockReading();
         long firstIndex = snapshot.getTieredEndIndex();
         long lastEndIndex = Math.min(snapshot.logEndIndex(), logEndIndex);
-        long committedEndIndex = Math.max(firstIndex, merged.getCommitIndex());
+        long committedEndIndex = Math.max(firstIndex, Math.min(merged.getCommitIndex(), doubtfulIndex));
         return merged.scanBlocks(firstIndex, Math.min(lastEndIndex, committedEndIndex), clock::addBlock)
                 .thenCompose(nextIndex -> merged.scanBlocks(nextIndex, lastEndIndex, _ -> {}))
                 .thenApply(endIndex -> new Source(snapshot, Math.max(firstIndex, endIndex), clock.getTimeMicros()));
@@ -226,8 +230,8 @@ final class ContainerTiering {
     /** Later entries may have been on other journals, so the time does not pass the last proven reading of the owner's clock. */
     private LogSnapshot updateCompleteTime(LogSnapshot snapshot, long clockMicros) {
         long manifestMicros = manifest == null ? 0 : manifest.completeBeforeMicros();
-        long timeMicros =
-                Math.max(Math.max(clockMicros, manifestMicros), snapshot.state().getMinAppendTimeMicros());
+        long loggedMicros = doubtfulIndex == Long.MAX_VALUE ? snapshot.state().getMinAppendTimeMicros() : 0;
+        long timeMicros = Math.max(Math.max(clockMicros, manifestMicros), loggedMicros);
         return snapshot.withCompleteTime(snapshot.state().getWindows().stream()
                 .mapToLong(Window::getMinAppendTimeMicros)
                 .reduce(timeMicros, Math::min));

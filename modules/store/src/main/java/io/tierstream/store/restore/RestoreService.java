@@ -89,7 +89,7 @@ public final class RestoreService {
         this.groups = groups;
         this.retention = retention;
         this.objectStore = target.objectStore();
-        this.auditor = new ChunkAuditor(context, catalog, objectStore);
+        this.auditor = new ChunkAuditor(context, catalog);
         this.takeover = new BucketTakeover(context.loop(), target, clusterId);
     }
 

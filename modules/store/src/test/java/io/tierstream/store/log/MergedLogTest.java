@@ -106,6 +106,17 @@ class MergedLogTest {
     }
 
     @Test
+    void doubtsTheUnprovenEntriesOfFormatVersion3OnlyIfAnOwnerMayBeMissing() {
+        MergedLog log = mergeEpochs(3, new Start(5, 0));
+
+        assertThat(log.findDoubtfulIndex(0)).isEqualTo(FIRST_EPOCH.commitIndex());
+        assertThat(log.findDoubtfulIndex(4)).isEqualTo(4);
+        assertThat(log.findDoubtfulIndex(5)).isEqualTo(Long.MAX_VALUE);
+        assertThat(mergeEpochs(2, new Start(5, 0)).findDoubtfulIndex(0)).isEqualTo(Long.MAX_VALUE);
+        assertThat(mergeEpochs(3, new Start(5, 1)).findDoubtfulIndex(0)).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
     void takesNoLaterIncarnationOfAnOwnerForItsFirstEntry() {
         assertThat(listEntryEpochs(mergeEpochs(2, new Start(5, 2)))).containsExactly(1L, 1L, 2L, 2L);
     }
