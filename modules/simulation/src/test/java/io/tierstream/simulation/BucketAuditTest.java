@@ -1,8 +1,5 @@
 package io.tierstream.simulation;
 
-import io.tierstream.protocol.message.Message.Request;
-import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +9,8 @@ import io.tierstream.client.WriterOptions;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.simulation.cluster.ClusterConfig;
@@ -22,6 +21,7 @@ import io.tierstream.store.config.StoreConfig;
 import io.tierstream.testkit.SimulatedObjectStore;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

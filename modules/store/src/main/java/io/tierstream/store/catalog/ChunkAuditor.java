@@ -1,6 +1,5 @@
 package io.tierstream.store.catalog;
 
-import io.tierstream.store.index.LostObjects;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.message.RestoreMessage.AuditChunks;
 import io.tierstream.protocol.message.RestoreMessage.ChunkAudit;
@@ -9,9 +8,7 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.Slice;
-import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Completions;
-import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ProblemRegistry;
 import io.tierstream.store.fingerprint.FingerprintVerifier;
 import io.tierstream.store.index.BucketClient;
@@ -21,6 +18,7 @@ import io.tierstream.store.index.IndexEntry.SliceEntry;
 import io.tierstream.store.index.IndexKey;
 import io.tierstream.store.index.IndexRange;
 import io.tierstream.store.index.IndexReader;
+import io.tierstream.store.index.LostObjects;
 import io.tierstream.store.index.PageCache;
 import io.tierstream.store.index.PageReference;
 import io.tierstream.store.index.Tasks;
@@ -29,7 +27,6 @@ import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.state.StoredStream;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -164,7 +161,11 @@ public final class ChunkAuditor {
             return CompletableFuture.completedFuture(null);
         }
         IndexKey firstKey = backgroundKey;
-        return auditPage(new IndexRange(firstKey, IndexRange.ALL.lastKey()), problemRaised, lostObjects.createCache(), Set.of())
+        return auditPage(
+                        new IndexRange(firstKey, IndexRange.ALL.lastKey()),
+                        problemRaised,
+                        lostObjects.createCache(),
+                        Set.of())
                 .thenAccept(audit -> {
                     if (audit.missingParts().isEmpty() && firstKey.equals(backgroundKey)) {
                         backgroundKey = decodeCursor(audit.nextCursor(), IndexRange.ALL);

@@ -263,7 +263,8 @@ final class ContainerFence implements UploadFence {
     private CompletableFuture<Void> spreadOpening() {
         int excessCount = registry.getWitnesses(0).size() - Tasks.MAX_PARALLEL_TASKS;
         return excessCount > 0
-                ? context.bucket().awaitDelay(context.getLoop().getRandom().nextLong(excessCount * SPREAD_NANOS_PER_WITNESS))
+                ? context.bucket()
+                        .awaitDelay(context.getLoop().getRandom().nextLong(excessCount * SPREAD_NANOS_PER_WITNESS))
                 : CompletableFuture.completedFuture(null);
     }
 

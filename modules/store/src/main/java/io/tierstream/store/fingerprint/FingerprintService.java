@@ -1,6 +1,5 @@
 package io.tierstream.store.fingerprint;
 
-import io.tierstream.store.index.LostObjects;
 import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.FingerprintMessage.FindFingerprints;
 import io.tierstream.protocol.message.FingerprintMessage.FoundFingerprints;
@@ -11,6 +10,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.store.index.BucketClient;
 import io.tierstream.store.index.IndexReader;
+import io.tierstream.store.index.LostObjects;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.state.Window;
@@ -40,7 +40,10 @@ public final class FingerprintService {
         this.state = context.state();
         this.untiered = new UntieredFingerprints(context, bucket, cacheBytes);
         this.tiered = new TieredFingerprints(index, bucket, state.getRetention(), cacheBytes);
-        this.rebuilder = new WriterEntryRebuilder(tiered, state.getCatalog(), new LostObjects(bucket, context.config().catalog().pageCapacity()));
+        this.rebuilder = new WriterEntryRebuilder(
+                tiered,
+                state.getCatalog(),
+                new LostObjects(bucket, context.config().catalog().pageCapacity()));
         this.tieredSearches = new LoadingCache<>(cacheBytes, TieredSearch::queryBytes);
     }
 

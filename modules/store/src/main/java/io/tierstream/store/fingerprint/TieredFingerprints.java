@@ -1,6 +1,5 @@
 package io.tierstream.store.fingerprint;
 
-import io.tierstream.store.index.PageReference;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tierstream.protocol.codec.Checksums;
@@ -14,6 +13,7 @@ import io.tierstream.store.index.FrameCodec;
 import io.tierstream.store.index.IndexEntry.FingerprintEntry;
 import io.tierstream.store.index.IndexRange;
 import io.tierstream.store.index.IndexReader;
+import io.tierstream.store.index.PageReference;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.index.WindowFingerprints;
 import io.tierstream.store.state.RetentionState;
@@ -47,7 +47,10 @@ final class TieredFingerprints {
     /** Searches some windows from {@code maxWindowNumber} back. Returns the number of the next one, or 0 if none remains. */
     CompletableFuture<Long> searchWindows(long maxWindowNumber, FingerprintMatcher matcher) {
         FindFingerprints query = matcher.getQuery();
-        return listWindows(index, IndexRange.ofFingerprints(query.streamId(), query.minWindowNumber(), maxWindowNumber), Set.of())
+        return listWindows(
+                        index,
+                        IndexRange.ofFingerprints(query.streamId(), query.minWindowNumber(), maxWindowNumber),
+                        Set.of())
                 .thenCompose(entries -> Tasks.mapInParallel(
                                 entries.stream()
                                         .filter(entry -> mayMatch(entry.fingerprints(), query))
@@ -57,7 +60,8 @@ final class TieredFingerprints {
     }
 
     /** Returns the newest of a stream's windows in a range. See {@link #getNextWindowNumber}. */
-    static CompletableFuture<List<FingerprintEntry>> listWindows(IndexReader index, IndexRange range, Set<PageReference> skippedPages) {
+    static CompletableFuture<List<FingerprintEntry>> listWindows(
+            IndexReader index, IndexRange range, Set<PageReference> skippedPages) {
         return index.findEntries(range, _ -> true, skippedPages, WINDOWS_PER_STEP)
                 .thenApply(entries ->
                         entries.stream().map(FingerprintEntry.class::cast).toList());

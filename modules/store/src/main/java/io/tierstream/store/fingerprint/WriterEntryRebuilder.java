@@ -1,19 +1,17 @@
 package io.tierstream.store.fingerprint;
 
-import io.tierstream.store.state.CatalogState;
-import io.tierstream.store.index.IndexReader;
-import io.tierstream.store.index.IndexRange;
-import io.tierstream.store.index.LostObjects;
 import io.tierstream.protocol.message.FingerprintMessage.RebuildWriterEntries;
 import io.tierstream.protocol.message.FingerprintMessage.RebuiltWriterEntries;
-import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
-import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.store.index.IndexEntry.FingerprintEntry;
+import io.tierstream.store.index.IndexRange;
+import io.tierstream.store.index.IndexReader;
+import io.tierstream.store.index.LostObjects;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.index.WindowFingerprints;
+import io.tierstream.store.state.CatalogState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,8 +21,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Derives writer entries from the tiered fingerprints, for the segments that continue a restored stream. Both are of exactly the
@@ -105,8 +101,10 @@ final class WriterEntryRebuilder {
             WindowFingerprints window = entry.fingerprints();
             return Tasks.mapInParallel(
                     IntStream.range(0, window.pageLengths().size()).boxed().toList(),
-                    pageIndex -> lostObjects.ignorePlaceholder(window.objectKey(), tiered.loadGroups(window, pageIndex)
-                            .thenAccept(groups -> groups.forEach(stored -> addGroup(stored.group())))));
+                    pageIndex -> lostObjects.ignorePlaceholder(
+                            window.objectKey(),
+                            tiered.loadGroups(window, pageIndex)
+                                    .thenAccept(groups -> groups.forEach(stored -> addGroup(stored.group())))));
         }
 
         private void addGroup(FingerprintGroup group) {

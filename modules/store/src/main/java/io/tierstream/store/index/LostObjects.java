@@ -1,8 +1,8 @@
 package io.tierstream.store.index;
 
-import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Completions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -37,7 +37,8 @@ public final class LostObjects {
     }
 
     /** Repeats {@code search}, which gets a cache and the pages to skip, while it fails at a page whose pack is declared lost. */
-    public <T> CompletableFuture<T> searchIndex(BiFunction<PageCache, Set<PageReference>, CompletableFuture<T>> search) {
+    public <T> CompletableFuture<T> searchIndex(
+            BiFunction<PageCache, Set<PageReference>, CompletableFuture<T>> search) {
         return searchIndex(search, new HashSet<>());
     }
 

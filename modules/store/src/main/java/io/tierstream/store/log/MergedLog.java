@@ -1,6 +1,5 @@
 package io.tierstream.store.log;
 
-import java.util.stream.LongStream;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.event.EventBlock;
@@ -23,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 
 /**
  * Decides which entries of stopped replicas belong to a container's log, without the controller's extents. The result can have
