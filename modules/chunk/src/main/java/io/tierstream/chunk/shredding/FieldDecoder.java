@@ -12,6 +12,11 @@ final class FieldDecoder {
     private final IntegerDecoder formats;
     private final IntegerDecoder[] numbers;
     private final byte[] texts;
+
+    /** The format of every entry if it is a decimal one, and otherwise 0. */
+    private final long constantFormat;
+
+    private final IntegerDecoder firstNumbers;
     private int textIndex;
     private int textLength;
 
@@ -22,16 +27,18 @@ final class FieldDecoder {
                 .limit(FieldEncoder.countNumberColumns(kind))
                 .toArray(IntegerDecoder[]::new);
         texts = input.readStream();
+        constantFormat = decimal ? Math.max(0, formats.getConstant(0)) : 0;
+        firstNumbers = decimal ? numbers[0] : formats;
     }
 
     /** Returns the end of the field. It may overwrite 16 bytes after it. */
     int printField(int keyNumber, byte[] output, int index) {
-        long format = formats.readEntry(keyNumber);
+        long format = constantFormat > 0 ? constantFormat : formats.readEntry(keyNumber);
         if (format <= 0) {
             return copyText(format, output, index);
         }
         return decimal
-                ? DecimalFormats.printNumber(numbers[0].readEntry(keyNumber), format, output, index)
+                ? DecimalFormats.printNumber(firstNumbers.readEntry(keyNumber), format, output, index)
                 : printHex(Math.toIntExact(format), keyNumber, output, index);
     }
 

@@ -1,60 +1,78 @@
 package io.tierstream.chunk.shredding;
 
+import java.nio.ByteBuffer;
 import io.tierstream.protocol.template.Words;
 import java.util.Arrays;
 
 /** Returns the entries of an {@link IntegerEncoder} in order. Not thread-safe. */
 final class IntegerDecoder {
-    private static final byte[] EMPTY = {};
-
     private final boolean constant;
-    private final Predictor firstPredictor;
-    private final Predictor laterPredictor;
-    private final byte[] firstSymbols;
-    private final byte[] laterSymbols;
-    private final byte[] lowBits;
-
-    private int firstCount;
-    private int laterCount;
-    private int bitIndex;
-    private int lastKeyNumber = -1;
+    private int leadingCount;
     private long previous;
     private long slope;
+    private int lastKeyNumber = -1;
+
+    // A rebuilder visits dozens of columns for each row, so each has as few objects as possible.
+    private long firstValueMask;
+    private long laterValueMask;
+    private long slopeMask;
+
+    /** The low bits, the first symbols and the later symbols. */
+    private byte[] streams = {};
+
+    private int bitIndex;
+    private int firstSymbolIndex;
+    private int laterSymbolIndex;
 
     IntegerDecoder(StreamInput input) {
-        constant = input.readNumber() == IntegerEncoder.CONSTANT;
-        previous = constant ? input.readNumber() : 0;
-        firstPredictor = constant ? Predictor.ZERO : Predictor.values()[(int) input.readNumber()];
-        laterPredictor = constant ? Predictor.ZERO : Predictor.values()[(int) input.readNumber()];
-        firstSymbols = constant ? EMPTY : input.readStream();
-        laterSymbols = constant ? EMPTY : input.readStream();
-        byte[] bits = constant ? EMPTY : input.readStream();
-        lowBits = Arrays.copyOf(bits, bits.length + 2 * Long.BYTES);
+        leadingCount = Math.toIntExact(input.readNumber());
+        previous = input.readNumber();
+        constant = leadingCount == IntegerEncoder.ALL_ENTRIES;
+        if (!constant) {
+            firstValueMask = Predictor.values()[(int) input.readNumber()].valueMask;
+            Predictor laterPredictor = Predictor.values()[(int) input.readNumber()];
+            laterValueMask = laterPredictor.valueMask;
+            slopeMask = laterPredictor.slopeMask;
+            byte[] firstSymbols = input.readStream();
+            byte[] laterSymbols = input.readStream();
+            byte[] lowBits = input.readStream();
+            firstSymbolIndex = lowBits.length;
+            laterSymbolIndex = firstSymbolIndex + firstSymbols.length;
+            streams = ByteBuffer.allocate(laterSymbolIndex + laterSymbols.length + Long.BYTES).put(lowBits).put(firstSymbols).put(laterSymbols).array();
+        }
+    }
+
+    /** Returns the value of every entry, or {@code otherwise} if they differ. */
+    long getConstant(long otherwise) {
+        return constant ? previous : otherwise;
     }
 
     long readEntry(int keyNumber) {
-        return constant ? previous : decodeEntry(keyNumber);
+        if (leadingCount != 0) {
+            leadingCount -= constant ? 0 : 1;
+        } else if (keyNumber != lastKeyNumber) {
+            lastKeyNumber = keyNumber;
+            previous = (previous & firstValueMask) + readResidual(streams[firstSymbolIndex++]);
+            slope = 0;
+        } else {
+            long value = (previous & laterValueMask) + (slope & slopeMask) + readResidual(streams[laterSymbolIndex++]);
+            slope = value - previous;
+            previous = value;
+        }
+        return previous;
     }
 
-    private long decodeEntry(int keyNumber) {
-        boolean first = keyNumber != lastKeyNumber;
-        lastKeyNumber = keyNumber;
-        int symbol = Byte.toUnsignedInt(first ? firstSymbols[firstCount++] : laterSymbols[laterCount++]);
-        long predicted = first
-                ? previous & firstPredictor.valueMask
-                : (previous & laterPredictor.valueMask) + (slope & laterPredictor.slopeMask);
-        long value = predicted + Residuals.combineResidual(symbol, readBits(Residuals.getBitCount(symbol)));
-        slope = first ? 0 : value - previous;
-        previous = value;
-        return value;
+    private long readResidual(byte storedSymbol) {
+        int symbol = Byte.toUnsignedInt(storedSymbol);
+        return Residuals.combineResidual(symbol, readBits(Residuals.getBitCount(symbol)));
     }
 
     private long readBits(int bitCount) {
         int byteIndex = bitIndex >>> 3;
         int shift = bitIndex & 7;
-        long bits = Words.getWord(lowBits, byteIndex) >>> shift;
+        long bits = Words.getWord(streams, byteIndex) >>> shift;
         if (shift + bitCount > Long.SIZE) {
-            bits |= (long) lowBits[byteIndex + Long.BYTES] << (Long.SIZE - shift);
+            bits |= (long) streams[byteIndex + Long.BYTES] << (Long.SIZE - shift);
         }
         bitIndex += bitCount;
         return bits & ((1L << bitCount) - 1);

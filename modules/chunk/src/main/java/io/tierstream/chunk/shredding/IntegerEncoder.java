@@ -11,17 +11,22 @@ import java.util.Arrays;
  * its own {@link Predictor} and stream of symbols. Not thread-safe.
  *
  * <pre>
- * constant column   0, the value
- * any other         1, the predictors of first and of later entries, their symbols in that order, the low bits of all entries
+ * the number of leading entries that equal the first, or -1 if all do; the first entry
+ * for the other entries: the predictors of first and of later ones, their symbols in that order, and the low bits of all
  * </pre>
  */
 final class IntegerEncoder {
-    static final int CONSTANT = 0;
-    private static final int PREDICTED = 1;
+    static final int ALL_ENTRIES = -1;
 
     /** The predictors are chosen from this many entries. */
     private static final int SAMPLE_COUNT = 512;
 
+    private static final double LOG_OF_TWO = StrictMath.log(2);
+
+    private int leadingCount;
+    private long leadingValue;
+
+    // The entries after the leading ones.
     private long[] values = new long[8];
     private boolean[] keyStarts = new boolean[8];
     private int count;
@@ -37,6 +42,11 @@ final class IntegerEncoder {
 
     /** {@code keyNumber} changes with the key of the row. */
     void addEntry(long value, int keyNumber) {
+        if (count == 0 && (value == leadingValue || leadingCount == 0)) {
+            leadingValue = value;
+            leadingCount++;
+            return;
+        }
         if (count == values.length) {
             values = Arrays.copyOf(values, 2 * count);
             keyStarts = Arrays.copyOf(keyStarts, 2 * count);
@@ -48,16 +58,16 @@ final class IntegerEncoder {
 
     /** Writes the column and empties it. */
     void drainTo(StreamOutput output, Workspace workspace) {
-        if (count == 0 || Arrays.equals(values, 0, count - 1, values, 1, count)) {
-            output.writeNumber(CONSTANT);
-            output.writeNumber(count == 0 ? 0 : values[0]);
-        } else {
+        output.writeNumber(count == 0 ? ALL_ENTRIES : leadingCount);
+        output.writeNumber(leadingValue);
+        if (count > 0) {
             Predictor[] predictors = choosePredictors(workspace.symbolCounts);
-            output.writeNumber(PREDICTED);
             output.writeNumber(predictors[0].ordinal());
             output.writeNumber(predictors[1].ordinal());
             writeResiduals(predictors[0], predictors[1], output, workspace);
         }
+        leadingCount = 0;
+        leadingValue = 0;
         count = 0;
         lastKeyNumber = -1;
     }
@@ -68,7 +78,7 @@ final class IntegerEncoder {
         double[] bestBits = {Double.MAX_VALUE, Double.MAX_VALUE};
         for (Predictor predictor : Predictor.values()) {
             Arrays.fill(symbolCounts, 0);
-            long previous = 0;
+            long previous = leadingValue;
             long slope = 0;
             for (int index = 0; index < Math.min(count, SAMPLE_COUNT); index++) {
                 boolean first = keyStarts[index];
@@ -104,7 +114,7 @@ final class IntegerEncoder {
 
     /** Gives the same result on every machine. */
     private static double computeLog2(int number) {
-        return StrictMath.log(number) / StrictMath.log(2);
+        return StrictMath.log(number) / LOG_OF_TWO;
     }
 
     private void writeResiduals(
@@ -117,7 +127,7 @@ final class IntegerEncoder {
         int byteIndex = 0;
         int pendingCount = 0;
         long pendingBits = 0;
-        long previous = 0;
+        long previous = leadingValue;
         long slope = 0;
         for (int index = 0; index < count; index++) {
             long value = values[index];

@@ -1,5 +1,6 @@
 package io.tierstream.chunk.shredding;
 
+import java.util.function.ObjIntConsumer;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.model.Bytes;
@@ -21,13 +22,56 @@ public final class ValueRebuilder {
 
     private final byte[] value = new byte[PackedValue.MAX_PLAIN_BYTES + PADDING_BYTES];
     private final IntegerDecoder rebuiltFlags;
-    private final State[] states;
 
-    private record State(IntegerDecoder choices, Step[] steps) {}
+    /** Has no constant and no field, and leads to the first state. */
+    private final Step start = new Step(new byte[0], null);
 
-    /** {@code constant} is padded to whole words, and {@code targetState} is negative at the end of a value. */
-    private record Step(
-            byte[] constant, int constantLength, @Nullable FieldDecoder field, int targetState) {}
+    /** An edge, with the choices of its target state. */
+    private static final class Step {
+        static final int HEAD_BYTES = 3 * Long.BYTES;
+
+        final int length;
+        final byte[] constant;
+        final long firstWord;
+        final long secondWord;
+        final long thirdWord;
+        final @Nullable FieldDecoder field;
+
+        /** The only step that follows this one in the slice, if there is one. */
+        @Nullable Step next;
+
+        /** Null at the end of a value. */
+        @Nullable IntegerDecoder choices;
+
+        Step[] successors = {};
+
+        Step(byte[] constant, @Nullable FieldDecoder field) {
+            this.length = constant.length;
+            this.constant = Arrays.copyOf(constant, Math.max(length, HEAD_BYTES));
+            this.field = field;
+            firstWord = Words.getWord(this.constant, 0);
+            secondWord = Words.getWord(this.constant, Long.BYTES);
+            thirdWord = Words.getWord(this.constant, 2 * Long.BYTES);
+        }
+
+        void linkSuccessors(IntegerDecoder stateChoices, Step[] stateSteps) {
+            choices = stateChoices;
+            successors = stateSteps;
+            int choice = Math.toIntExact(stateChoices.getConstant(-1));
+            next = choice < 0 ? null : stateSteps[choice];
+        }
+
+        /** Returns the end of the constant and the field. */
+        int printText(int keyNumber, byte[] output, int index) {
+            Words.setWord(output, index, firstWord);
+            Words.setWord(output, index + Long.BYTES, secondWord);
+            Words.setWord(output, index + 2 * Long.BYTES, thirdWord);
+            if (length > HEAD_BYTES) {
+                System.arraycopy(constant, 0, output, index, length);
+            }
+            return field == null ? index + length : field.printField(keyNumber, output, index + length);
+        }
+    }
 
     /** Consumes a section from {@code input}, and keeps no reference to it. */
     public ValueRebuilder(ByteBuf input) {
@@ -41,12 +85,16 @@ public final class ValueRebuilder {
                     .toList();
             List<FieldDecoder> fields = new ArrayList<>();
             layout.getFieldKinds().forEach(kind -> fields.add(new FieldDecoder(kind, streams)));
-            states = new State[layout.getStateCount()];
-            for (int state = 0; state < states.length; state++) {
-                int firstIndex = layout.getFirstEdgeIndex(state);
-                var steps = new Step[layout.getEdgeCount(state)];
-                Arrays.setAll(steps, choice -> createStep(templates.getEdge(firstIndex + choice), layout, fields));
-                states[state] = new State(choices.get(state), steps);
+            var steps = new Step[templates.getEdgeCount()];
+            Arrays.setAll(steps, index -> new Step(templates.getEdge(index).getConstant(),
+                    layout.getFieldIndex(index) == TemplateLayout.NO_FIELD ? null : fields.get(layout.getFieldIndex(index))));
+            ObjIntConsumer<Step> linker = (step, state) -> step.linkSuccessors(choices.get(state),
+                    Arrays.copyOfRange(steps, layout.getFirstEdgeIndex(state), layout.getFirstEdgeIndex(state + 1)));
+            linker.accept(start, 0);
+            for (int index = 0; index < steps.length; index++) {
+                if (templates.getEdge(index).getKind() != Edge.Kind.END) {
+                    linker.accept(steps[index], templates.getEdge(index).getTargetState());
+                }
             }
         }
     }
@@ -61,30 +109,11 @@ public final class ValueRebuilder {
         if (rebuiltFlags.readEntry(keyNumber) == 0) {
             return NOT_REBUILT;
         }
-        byte[] output = value;
         int index = 0;
-        for (int stateIndex = 0; stateIndex >= 0; ) {
-            State state = states[stateIndex];
-            Step step = state.steps[(int) state.choices.readEntry(keyNumber)];
-            for (int offset = 0; offset < step.constantLength; offset += 2 * Long.BYTES) {
-                Words.setWord(output, index + offset, Words.getWord(step.constant, offset));
-                Words.setWord(output, index + offset + Long.BYTES, Words.getWord(step.constant, offset + Long.BYTES));
-            }
-            index += step.constantLength;
-            if (step.field != null) {
-                index = step.field.printField(keyNumber, output, index);
-            }
-            stateIndex = step.targetState;
+        for (Step step = start; step.choices != null; ) {
+            step = step.next != null ? step.next : step.successors[(int) step.choices.readEntry(keyNumber)];
+            index = step.printText(keyNumber, value, index);
         }
         return index;
-    }
-
-    private static Step createStep(Edge edge, TemplateLayout layout, List<FieldDecoder> fields) {
-        int fieldIndex = layout.getFieldIndex(edge.getIndex());
-        return new Step(
-                Arrays.copyOf(edge.getConstant(), edge.getConstantLength() + 2 * Long.BYTES),
-                edge.getConstantLength(),
-                fieldIndex == TemplateLayout.NO_FIELD ? null : fields.get(fieldIndex),
-                edge.getKind() == Edge.Kind.END ? -1 : edge.getTargetState());
     }
 }
