@@ -77,12 +77,21 @@ final class EventValues implements AutoCloseable {
         if (record.isValuePacked()) {
             packedView.put(packedBytes, buffer.getView(), record.getValueIndex(), storedLength);
             packedIndexes[eventIndex] = packedBytes;
-            plainLengths[eventIndex] = PackedValue.getPlainLength(packedFlatView, packedBytes);
-            dictionaries[eventIndex] = buffer.getDictionary(PackedValue.getSlot(packedFlatView, packedBytes));
             packedBytes += storedLength;
         } else {
             packedIndexes[eventIndex] = NOT_PACKED;
             plainLengths[eventIndex] = record.isValueNull() ? NULL_LENGTH : storedLength;
+        }
+    }
+
+    /** Follows the last {@link #setValue}. Reading each header directly after its copy would wait for that. */
+    void readPackedHeaders() {
+        for (int eventIndex = 0; packedBytes > 0 && eventIndex < rowCount; eventIndex++) {
+            int index = packedIndexes[eventIndex];
+            if (index != NOT_PACKED) {
+                plainLengths[eventIndex] = PackedValue.getPlainLength(packedFlatView, index);
+                dictionaries[eventIndex] = buffers[eventIndex].getDictionary(PackedValue.getSlot(packedFlatView, index));
+            }
         }
     }
 

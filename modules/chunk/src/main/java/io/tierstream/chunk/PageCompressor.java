@@ -1,10 +1,11 @@
 package io.tierstream.chunk;
 
+import java.util.List;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tierstream.compression.Matches;
+import io.tierstream.compression.Sequences;
 import io.tierstream.compression.RowCompressor;
 import java.util.EnumSet;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +99,7 @@ final class PageCompressor implements AutoCloseable {
         boolean large = payload.length() >= MIN_ROWS_PAGE_BYTES;
         boolean changed = ratioChanged || (!trialHadTraces && payload.values().isAnyPacked());
         boolean trial = large && ++pageCountSinceTrial >= (changed ? MIN_PAGES_PER_TRIAL : MAX_PAGES_PER_TRIAL);
-        Matches matches =
+        List<Sequences> matches =
                 payload.unpackTo(input, trial || (large && preferredParser == Parser.TRACES) ? matcher : null);
         if (!large) {
             return tryCompress(input);
@@ -110,7 +111,7 @@ final class PageCompressor implements AutoCloseable {
         return selectIfSmaller(result, input.writerIndex());
     }
 
-    private Parser runTrial(ByteBuf input, @Nullable Matches matches) {
+    private Parser runTrial(ByteBuf input, @Nullable List<Sequences> matches) {
         int bestLength = Integer.MAX_VALUE;
         for (Parser parser : EnumSet.range(Parser.ZSTD_LEVEL_1, Parser.ROW_SEARCH)) {
             int length = compressPage(input, parser, null).writerIndex();
@@ -127,7 +128,7 @@ final class PageCompressor implements AutoCloseable {
         return preferredParser;
     }
 
-    private ByteBuf compressPage(ByteBuf input, Parser parser, @Nullable Matches matches) {
+    private ByteBuf compressPage(ByteBuf input, Parser parser, @Nullable List<Sequences> matches) {
         return switch (parser) {
             case TRACES ->
                 matches == null ? compressPage(input, fallbackParser, null) : compressWithMatches(input, matches);
@@ -157,7 +158,7 @@ final class PageCompressor implements AutoCloseable {
 
     /** Like {@link #compressWithZstd}, for bytes of a small alphabet, whose matches may be chance and cost more than they save. */
     ByteBuf compressSymbols(ByteBuf input) {
-        matchless.clear().writeBytes(compressWithMatches(input, new Matches()));
+        matchless.clear().writeBytes(compressWithMatches(input, List.of()));
         return compressWithZstd(input).writerIndex() < matchless.writerIndex() ? compressed : matchless;
     }
 
@@ -172,7 +173,7 @@ final class PageCompressor implements AutoCloseable {
                 context.compressByteArray(compressed.array(), 0, compressed.capacity(), input.array(), 0, inputLength));
     }
 
-    private ByteBuf compressWithMatches(ByteBuf input, @Nullable Matches matches) {
+    private ByteBuf compressWithMatches(ByteBuf input, @Nullable List<Sequences> matches) {
         if (rowCompressor == null) {
             rowCompressor = new RowCompressor();
         }

@@ -1,7 +1,8 @@
 package io.tierstream.chunk;
 
+import java.util.List;
 import io.netty.buffer.ByteBuf;
-import io.tierstream.compression.Matches;
+import io.tierstream.compression.Sequences;
 import io.tierstream.protocol.template.Trace;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ record PagePayload(EventValues values, int startIndex, int endIndex, int length)
 
     /** Appends the plain values to a heap buffer. Returns their matches if there is a {@code matcher} and every value has a trace. */
     @Nullable
-    Matches unpackTo(ByteBuf output, @Nullable TraceMatcher matcher) {
+    List<Sequences> unpackTo(ByteBuf output, @Nullable TraceMatcher matcher) {
         byte[] page = output.ensureWritable(length + EventValues.PADDING_BYTES).array();
         int pageIndex = output.writerIndex();
         TraceMatcher activeMatcher = matcher == null ? null : matcher.startPage();
@@ -42,7 +43,7 @@ record PagePayload(EventValues values, int startIndex, int endIndex, int length)
             }
         }
         output.writerIndex(pageIndex);
-        return activeMatcher == null ? null : activeMatcher.getMatches();
+        return activeMatcher == null ? null : activeMatcher.finishPage(pageIndex);
     }
 
     /** Appends the values, none of which is packed. */

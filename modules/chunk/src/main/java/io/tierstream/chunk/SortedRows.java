@@ -69,6 +69,7 @@ final class SortedRows {
         anyEventTime = false;
         anyHeaders = false;
         scanBlocks(input);
+        values.readPackedHeaders();
         sortEvents();
         keyOrder = !isAppendOrderSmaller();
         if (!keyOrder) {

@@ -7,7 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
-import io.tierstream.compression.Matches;
+import io.tierstream.compression.Sequences;
 import io.tierstream.compression.RowCompressor;
 import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.event.EventBlock;
@@ -69,7 +69,7 @@ class PackedInputTest {
                 var compressor = new RowCompressor()) {
             new SortedRows(values, pageCompressor).loadSlice(packValues(fixture, dictionaries, index -> index / 7 % 2));
             ByteBuf page = Unpooled.buffer();
-            Matches matches =
+            List<Sequences> matches =
                     new PagePayload(values, 0, values.getRowCount(), length).unpackTo(page, new TraceMatcher());
             assertThat(matches).isNotNull();
             frame = Arrays.copyOf(frame, compressor.compressBytes(page.array(), length, matches, frame));

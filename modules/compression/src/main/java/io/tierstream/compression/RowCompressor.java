@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.util.List;
 import com.github.luben.zstd.SequenceProducer;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -18,11 +19,14 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes standard zstd frames, with given {@link Matches} or those of a {@link RowMatchFinder}, and the entropy coding of the zstd library.
+ * Writes standard zstd frames, with given {@link Sequences} or those of a {@link RowMatchFinder}, and the entropy coding of the zstd library.
  * It owns native memory until it is closed. Confined to the thread that created it.
  */
 @SuppressWarnings("restricted")
 public final class RowCompressor implements AutoCloseable {
+    /** The length of every block of a frame but the last, unless zstd chooses to split one. */
+    public static final int BLOCK_BYTES = RowMatchFinder.MAX_BLOCK_BYTES;
+
     /** {@code ZSTD_SEQUENCE_PRODUCER_ERROR}, after which zstd fails the compression. */
     private static final long PRODUCER_ERROR = -1;
 
@@ -42,16 +46,16 @@ public final class RowCompressor implements AutoCloseable {
     /**
      * Compresses the first {@code length} bytes of {@code input}. {@code output} must hold their compression bound.
      *
-     * @param matches those of {@code input}, or null to search for them
+     * @param blocks the sequences of the first blocks, after which all bytes are literals; or null to search for matches
      */
-    public int compressBytes(byte[] input, int length, @Nullable Matches matches, byte[] output) {
+    public int compressBytes(byte[] input, int length, @Nullable List<Sequences> blocks, byte[] output) {
         int outputCapacity = (int) Zstd.compressBound(length);
         long requiredBytes = (long) length + outputCapacity;
         if (scratch.byteSize() < requiredBytes) {
             scratch = arena.allocate(requiredBytes + requiredBytes / 4);
         }
         MemorySegment.copy(input, 0, scratch, JAVA_BYTE, 0, length);
-        PARSERS.get().startFrame(scratch.address(), length, matches);
+        PARSERS.get().startFrame(scratch.address(), length, blocks);
         var buffer = scratch.asByteBuffer();
         int outputLength = context.compressDirectByteBuffer(buffer, length, outputCapacity, buffer, 0, length);
         MemorySegment.copy(scratch, JAVA_BYTE, length, output, 0, outputLength);
@@ -98,26 +102,26 @@ public final class RowCompressor implements AutoCloseable {
         private final RowMatchFinder finder = new RowMatchFinder();
         private long inputAddress;
         private int inputLength;
-        private @Nullable Matches matches;
-        private int matchNumber;
+        private @Nullable List<Sequences> blocks;
 
-        void startFrame(long address, int length, @Nullable Matches knownMatches) {
-            inputLength = length;
+        void startFrame(long address, int length, @Nullable List<Sequences> knownBlocks) {
             inputAddress = address;
-            matches = knownMatches;
-            matchNumber = 1;
+            inputLength = length;
+            blocks = knownBlocks;
         }
 
-        /** zstd compresses a whole input in place, so a block's address gives its index. */
+        /** zstd compresses a whole input in place, so a block's address gives its index. An unexpected block is searched. */
         Sequences parseBlock(MemorySegment block) {
             int length = (int) block.byteSize();
-            if (matches == null) {
+            long index = block.address() - inputAddress;
+            if (blocks != null && index / BLOCK_BYTES >= blocks.size()) {
+                finder.getSequences().clear();
+                finder.getSequences().addLastLiterals(length);
+            } else if (blocks != null && index >= 0 && index % BLOCK_BYTES == 0 && length == Math.min(BLOCK_BYTES, inputLength - index)) {
+                return blocks.get((int) (index / BLOCK_BYTES));
+            } else {
                 MemorySegment.copy(block, JAVA_BYTE, 0, finder.getBlock(), 0, length);
                 finder.findSequences(length);
-            } else {
-                int blockIndex = Objects.checkFromIndexSize(
-                        Math.toIntExact(block.address() - inputAddress), length, inputLength);
-                matchNumber = matches.convertBlock(matchNumber, blockIndex, blockIndex + length, finder.getSequences());
             }
             return finder.getSequences();
         }

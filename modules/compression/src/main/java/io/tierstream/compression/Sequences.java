@@ -1,32 +1,35 @@
 package io.tierstream.compression;
 
+import java.util.Arrays;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 
 /**
  * The sequences of one block, as an array of {@code ZSTD_Sequence}. That has four integers: offset, literal length, match
- * length, and one that zstd ignores on input and that holds the index of the match here. Not thread-safe.
+ * length, and one that zstd ignores on input and that holds the index of the match here. Nothing verifies them, so a wrong one makes a wrong frame. Not thread-safe.
  */
-final class Sequences {
+public final class Sequences {
+    public static final int MIN_MATCH_BYTES = MatchScanner.MIN_MATCH_BYTES;
+
     static final int SEQUENCE_BYTES = 4 * Integer.BYTES;
 
     // Two integers are stored at once.
     private static final int FIRST_SHIFT = ByteOrder.nativeOrder() == ByteOrder.LITTLE_ENDIAN ? 0 : Integer.SIZE;
     private static final int SECOND_SHIFT = Integer.SIZE - FIRST_SHIFT;
 
-    private final long[] fields;
+    private long[] fields;
     private int count;
 
-    Sequences(int maxCount) {
-        fields = new long[2 * maxCount];
+    public Sequences(int capacity) {
+        fields = new long[2 * capacity + 2];
     }
 
-    void clear() {
+    public void clear() {
         count = 0;
     }
 
-    int getCount() {
+    public int getCount() {
         return count;
     }
 
@@ -51,13 +54,45 @@ final class Sequences {
         return endIndex;
     }
 
-    void addMatch(int literalLength, int offset, int matchLength) {
-        fields[2 * count] = packIntegers(offset, literalLength);
-        fields[2 * count++ + 1] = packIntegers(matchLength, 0);
+    /** Makes space for {@code addedCount} sequences, and for the last literals. */
+    public void reserveSequences(int addedCount) {
+        if (fields.length < 2 * (count + addedCount + 2)) {
+            fields = Arrays.copyOf(fields, 4 * (count + addedCount + 2));
+        }
+    }
+
+    /** Extends the last match if this one continues it. Otherwise it adds a sequence, or returns false if that would be too short. */
+    public boolean tryAddMatch(int literalLength, int offset, int matchLength) {
+        if (count > 0 && literalLength == 0 && offset == getLastOffset()) {
+            fields[2 * count - 1] = packIntegers(getLastMatchLength() + matchLength, 0);
+        } else if (matchLength >= MIN_MATCH_BYTES) {
+            fields[2 * count] = packIntegers(offset, literalLength);
+            fields[2 * count++ + 1] = packIntegers(matchLength, 0);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    public int getLastOffset() {
+        return (int) (fields[2 * count - 2] >>> FIRST_SHIFT);
+    }
+
+    public int getLastMatchLength() {
+        return (int) (fields[2 * count - 1] >>> FIRST_SHIFT);
+    }
+
+    /** Returns two elements for each sequence, for a loop that keeps its state in registers and then calls {@link #setCount}. */
+    public long[] getFields() {
+        return fields;
+    }
+
+    public void setCount(int newCount) {
+        count = newCount;
     }
 
     /** Adds the sequence that ends a block. */
-    void addLastLiterals(int literalLength) {
+    public void addLastLiterals(int literalLength) {
         fields[2 * count] = packIntegers(0, literalLength);
         fields[2 * count++ + 1] = 0;
     }
@@ -66,7 +101,8 @@ final class Sequences {
         MemorySegment.copy(fields, 0, output, ValueLayout.JAVA_LONG_UNALIGNED, 0, 2 * count);
     }
 
-    private static long packIntegers(int first, int second) {
+    /** Returns an element of {@link #getFields}. Neither integer is negative. */
+    public static long packIntegers(int first, int second) {
         return (long) first << FIRST_SHIFT | (long) second << SECOND_SHIFT;
     }
 }

@@ -30,6 +30,7 @@ final class DictionaryCache<T> {
     }
 
     /** Returns a context that is valid until the next call, or throws what the loader throws. */
+    @SuppressWarnings("ReferenceEquality")
     T getContext(Bytes dictionary) {
         int index = 0;
         while (index < entries.size() && !entries.get(index).dictionary.equals(dictionary)) {
@@ -40,8 +41,9 @@ final class DictionaryCache<T> {
             if (entries.size() > CAPACITY) {
                 closer.accept(entries.remove(CAPACITY).context);
             }
-        } else if (index > 0) {
-            entries.add(0, entries.remove(index));
+        } else if (index > 0 || entries.get(0).dictionary != dictionary) {
+            // The caller's copy replaces an equal one, so that its next call compares no bytes.
+            entries.add(0, new Entry<>(dictionary, entries.remove(index).context));
         }
         return entries.get(0).context;
     }
