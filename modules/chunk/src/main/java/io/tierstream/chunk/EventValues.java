@@ -90,7 +90,8 @@ final class EventValues implements AutoCloseable {
             int index = packedIndexes[eventIndex];
             if (index != NOT_PACKED) {
                 plainLengths[eventIndex] = PackedValue.getPlainLength(packedFlatView, index);
-                dictionaries[eventIndex] = buffers[eventIndex].getDictionary(PackedValue.getSlot(packedFlatView, index));
+                dictionaries[eventIndex] =
+                        buffers[eventIndex].getDictionary(PackedValue.getSlot(packedFlatView, index));
             }
         }
     }

@@ -1,13 +1,13 @@
 package io.tierstream.chunk;
 
-import java.util.List;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tierstream.compression.Sequences;
 import io.tierstream.compression.RowCompressor;
+import io.tierstream.compression.Sequences;
 import java.util.EnumSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Compresses pages with zstd where that saves space. It owns native memory until it is closed. Not thread-safe. */

@@ -1,10 +1,10 @@
 package io.tierstream.chunk;
 
-import java.util.List;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.compression.Sequences;
 import io.tierstream.protocol.template.Trace;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -114,7 +114,9 @@ final class TraceMatcher {
             int earlierIndex = edges[edge + 1];
             int fieldIndex = index + edges[edge];
             int equalEndIndex = Math.min(fieldIndex + countEqualBytes(page, fieldIndex, earlierIndex), endIndex);
-            if (earlierIndex == 0 || endIndex - fieldIndex > Long.BYTES || equalEndIndex - index < Sequences.MIN_MATCH_BYTES) {
+            if (earlierIndex == 0
+                    || endIndex - fieldIndex > Long.BYTES
+                    || equalEndIndex - index < Sequences.MIN_MATCH_BYTES) {
                 break;
             }
             edges[edge + 1] = fieldIndex;

@@ -5,7 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.util.List;
 import com.github.luben.zstd.SequenceProducer;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -15,7 +14,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.util.Objects;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,7 +116,10 @@ public final class RowCompressor implements AutoCloseable {
             if (blocks != null && index / BLOCK_BYTES >= blocks.size()) {
                 finder.getSequences().clear();
                 finder.getSequences().addLastLiterals(length);
-            } else if (blocks != null && index >= 0 && index % BLOCK_BYTES == 0 && length == Math.min(BLOCK_BYTES, inputLength - index)) {
+            } else if (blocks != null
+                    && index >= 0
+                    && index % BLOCK_BYTES == 0
+                    && length == Math.min(BLOCK_BYTES, inputLength - index)) {
                 return blocks.get((int) (index / BLOCK_BYTES));
             } else {
                 MemorySegment.copy(block, JAVA_BYTE, 0, finder.getBlock(), 0, length);

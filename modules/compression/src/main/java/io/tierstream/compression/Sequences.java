@@ -1,9 +1,9 @@
 package io.tierstream.compression;
 
-import java.util.Arrays;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * The sequences of one block, as an array of {@code ZSTD_Sequence}. That has four integers: offset, literal length, match

@@ -1,8 +1,7 @@
 package io.tierstream.chunk.shredding;
 
-import java.nio.ByteBuffer;
 import io.tierstream.protocol.template.Words;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 
 /** Returns the entries of an {@link IntegerEncoder} in order. Not thread-safe. */
 final class IntegerDecoder {
@@ -38,7 +37,11 @@ final class IntegerDecoder {
             byte[] lowBits = input.readStream();
             firstSymbolIndex = lowBits.length;
             laterSymbolIndex = firstSymbolIndex + firstSymbols.length;
-            streams = ByteBuffer.allocate(laterSymbolIndex + laterSymbols.length + Long.BYTES).put(lowBits).put(firstSymbols).put(laterSymbols).array();
+            streams = ByteBuffer.allocate(laterSymbolIndex + laterSymbols.length + Long.BYTES)
+                    .put(lowBits)
+                    .put(firstSymbols)
+                    .put(laterSymbols)
+                    .array();
         }
     }
 

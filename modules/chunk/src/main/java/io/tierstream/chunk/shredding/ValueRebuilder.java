@@ -1,6 +1,5 @@
 package io.tierstream.chunk.shredding;
 
-import java.util.function.ObjIntConsumer;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.model.Bytes;
@@ -10,6 +9,7 @@ import io.tierstream.protocol.template.Words;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +38,12 @@ public final class ValueRebuilder {
         final @Nullable FieldDecoder field;
 
         /** The only step that follows this one in the slice, if there is one. */
-        @Nullable Step next;
+        @Nullable
+        Step next;
 
         /** Null at the end of a value. */
-        @Nullable IntegerDecoder choices;
+        @Nullable
+        IntegerDecoder choices;
 
         Step[] successors = {};
 
@@ -86,9 +88,15 @@ public final class ValueRebuilder {
             List<FieldDecoder> fields = new ArrayList<>();
             layout.getFieldKinds().forEach(kind -> fields.add(new FieldDecoder(kind, streams)));
             var steps = new Step[templates.getEdgeCount()];
-            Arrays.setAll(steps, index -> new Step(templates.getEdge(index).getConstant(),
-                    layout.getFieldIndex(index) == TemplateLayout.NO_FIELD ? null : fields.get(layout.getFieldIndex(index))));
-            ObjIntConsumer<Step> linker = (step, state) -> step.linkSuccessors(choices.get(state),
+            Arrays.setAll(
+                    steps,
+                    index -> new Step(
+                            templates.getEdge(index).getConstant(),
+                            layout.getFieldIndex(index) == TemplateLayout.NO_FIELD
+                                    ? null
+                                    : fields.get(layout.getFieldIndex(index))));
+            ObjIntConsumer<Step> linker = (step, state) -> step.linkSuccessors(
+                    choices.get(state),
                     Arrays.copyOfRange(steps, layout.getFirstEdgeIndex(state), layout.getFirstEdgeIndex(state + 1)));
             linker.accept(start, 0);
             for (int index = 0; index < steps.length; index++) {
