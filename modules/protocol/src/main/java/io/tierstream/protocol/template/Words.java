@@ -39,7 +39,7 @@ public final class Words {
     /** Returns a word whose first nonzero byte is where {@code word} first has {@code character}. */
     static long markFirst(long word, char character) {
         long difference = word ^ (ONES * character);
-        return (difference - ONES) & ~difference & (ONES * 0x80);
+        return (difference - ONES) & ~difference & (ONES << 7);
     }
 
     /** Returns the value of each hexadecimal digit, and some value below 16 for any other byte. */
