@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.cli.output.Output;
 import io.tierstream.client.Admin;
 import io.tierstream.client.StreamDescription;
@@ -54,7 +55,7 @@ final class StreamCommand {
                             paramLabel = "ordered|hashed|partitioned",
                             defaultValue = "ordered",
                             description = "ordered (default) keeps a key prefix in few segments; hashed spreads keys"
-                                    + " that only ever grow; partitioned is a Kafka topic.")
+                                    + " that only ever grow; partitioned has fixed partitions, as in Kafka.")
                     Routing routing,
             @Option(
                             names = "--partitions",
@@ -67,7 +68,8 @@ final class StreamCommand {
             @Mixin StreamSettingOptions settings,
             @Mixin ConnectionOptions connection) {
         StreamConfig config = settings.createConfig(routing, partitionCount);
-        printLayout("Created", connection.callAdmin(admin -> admin.createStream(name, config, getKeys(splitKeys))));
+        TopicOptions topic = settings.createTopicOptions();
+printLayout("Created", connection.callAdmin(admin -> admin.createStream(name, config, getKeys(splitKeys), topic)));
     }
 
     @Command(
@@ -112,11 +114,12 @@ final class StreamCommand {
             @Mixin StreamSettingOptions settings,
             @Mixin ConnectionOptions connection) {
         StreamUpdate update = settings.createUpdate();
-        if (update.equals(new StreamUpdate(null, null, null))) {
+        TopicOptions topic = settings.createTopicOptions();
+if (update.equals(new StreamUpdate(null, null, null)) && !topic.hasPartitions()) {
             throw Converters.createUsageError(
-                    "pass at least one of --segment-target, --retention, --retention-size, --priority, --quota, --column and --storage");
+                    "pass at least one of --segment-target, --retention, --retention-size, --priority, --quota, --column, --storage, --topic-boundary and --topic-partitions");
         }
-        Layout layout = connection.callAdmin(admin -> admin.updateStream(name, update));
+        Layout layout = connection.callAdmin(admin -> admin.updateStream(name, update, topic));
         StreamReport.printListText(List.of(layout.stream()));
     }
 

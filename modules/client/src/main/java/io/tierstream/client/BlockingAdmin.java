@@ -1,5 +1,6 @@
 package io.tierstream.client;
 
+import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.group.GroupOperations;
@@ -38,13 +39,13 @@ final class BlockingAdmin implements Admin {
     }
 
     @Override
-    public Layout createStream(String name, StreamConfig config, List<Bytes> splitKeys) {
-        return runAdminOperation(operations -> operations.createStream(name, config, splitKeys));
+    public Layout createStream(String name, StreamConfig config, List<Bytes> splitKeys, TopicOptions topic) {
+        return runAdminOperation(operations -> operations.createStream(name, config, splitKeys, topic));
     }
 
     @Override
-    public Layout updateStream(String name, StreamUpdate update) {
-        return runAdminOperation(operations -> operations.updateStream(name, update));
+    public Layout updateStream(String name, StreamUpdate update, TopicOptions topic) {
+        return runAdminOperation(operations -> operations.updateStream(name, update, topic));
     }
 
     @Override

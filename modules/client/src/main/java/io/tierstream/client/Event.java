@@ -28,7 +28,12 @@ public record Event(
                 : Instant.EPOCH.plus(eventTimeMicros, ChronoUnit.MICROS);
     }
 
-    public Instant getAppendTime() {
+    /** Returns the time that Kafka consumers see: the event time, or else the append time. */
+public long getTimestampMicros() {
+return eventTimeMicros == EventWriter.NO_EVENT_TIME ? appendTimeMicros : eventTimeMicros;
+}
+
+public Instant getAppendTime() {
         return Instant.EPOCH.plus(appendTimeMicros, ChronoUnit.MICROS);
     }
 }

@@ -1,5 +1,6 @@
 package io.tierstream.controller;
 
+import io.tierstream.protocol.model.Topic;
 import io.tierstream.controller.scaling.ManualScalePlanner;
 import io.tierstream.controller.scaling.Placement;
 import io.tierstream.controller.scaling.ScalingPolicy;
@@ -70,7 +71,9 @@ final class StreamRequests {
             throw Validation.createError(
                     "a partitioned stream takes no split keys, but %d were given".formatted(starts.size()));
         }
-        starts.add(Bytes.EMPTY);
+        Topic topic = request.topic().createTopic(request.config().routing(), List.copyOf(starts));
+starts.addAll(topic.boundaries());
+starts.add(Bytes.EMPTY);
         IntStream.range(1, request.config().partitionCount())
                 .mapToObj(Partitions::getStart)
                 .forEach(starts::add);
@@ -79,7 +82,7 @@ final class StreamRequests {
                 ? List.of()
                 : placement.placeSegments(starts, ScalingPolicy.getPreferredLoad(request.config()));
         long nonce = (request.requestToken() >>> 1) | 1;
-        var command = new Command.AddStream(request.requestToken(), request.name(), request.config(), segments, nonce);
+        var command = new Command.AddStream(request.requestToken(), request.name(), request.config(), segments, nonce, topic);
         admission.submitCreation(command, Replies.continueOnSuccess(reply, () -> awaitCreation(request, reply)));
     }
 

@@ -118,6 +118,6 @@ final class UpdateRounds {
                 request.streamId(),
                 configVersion,
                 request.addedColumns(),
-                request.storage());
+                request.storage(), request.topic());
     }
 }

@@ -114,7 +114,7 @@ class RequestTest {
         }
         assertFailure(
                 new ConfigureStream(
-                        cluster.createToken(), "x".repeat(249), 1, 1, 0L, null, null, null, null, List.of(), null),
+                        cluster.createToken(), "x".repeat(249), 1, 1, 0L, null, null, null, null, List.of(), null, null),
                 ErrorCode.INVALID_ARGUMENT,
                 "segmentTarget");
         assertFailure(new GetExtents(-1, 1), ErrorCode.INVALID_ARGUMENT, "containerId=-1");
@@ -223,7 +223,7 @@ class RequestTest {
         cluster.sendRequest(cluster.createScaleRequest("fleet", toKeys("c", "m"), List.of()));
         cluster.world.runFor(Duration.ofMillis(100));
         var layout = (Layout) cluster.callController(new ConfigureStream(
-                cluster.createToken(), "fleet", 1, 1, null, 5000L, Priority.HIGH, null, null, List.of(), null));
+                cluster.createToken(), "fleet", 1, 1, null, 5000L, Priority.HIGH, null, null, List.of(), null, null));
         cluster.world.runFor(Duration.ofMillis(100));
         cluster.containers.refusedRequests = _ -> false;
         cluster.world.runFor(Duration.ofSeconds(1));

@@ -214,7 +214,7 @@ final class TestCluster {
                 null,
                 null,
                 List.of(),
-                null);
+                null, null);
     }
 
     Layout getLayout(String name) {

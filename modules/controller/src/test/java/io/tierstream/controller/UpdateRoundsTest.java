@@ -83,7 +83,7 @@ class UpdateRoundsTest {
                 null,
                 null,
                 List.of(),
-                null));
+                null, null));
     }
 
     private long fetchRetentionMillis() {

@@ -282,8 +282,7 @@ public final class NodeProcess implements AutoCloseable {
         var kafkaConfig = new KafkaConfig(
                 self,
                 config.getValue(Settings.LISTEN_HOST),
-                config.getValue(Settings.KAFKA_LOOP_COUNT),
-                config.getValue(Settings.KAFKA_KEYED_PARTITION_COUNT));
+                config.getValue(Settings.KAFKA_LOOP_COUNT));
         return new KafkaListener(
                 kafkaConfig,
                 runtime::createLoop,

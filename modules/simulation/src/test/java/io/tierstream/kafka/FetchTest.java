@@ -31,13 +31,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FetchTest {
     private final SimulatedListeners listeners = new SimulatedListeners(1, true);
-    private final FetchSession session = listeners.awaitResult(
-            listeners.callListener(0, backend -> completedFuture(new FetchSession(backend, ClientKind.JAVA))));
+    private final SimulatedConsumer consumer = new SimulatedConsumer(listeners, 0, 0);
 
-    @Test
+@Test
     void keepsReportingTheEndOfAnIdlePartition() {
         for (int index = 0; index < 20; index++) {
-            assertThat(fetchRecords(0).highWatermark()).isZero();
+            assertThat(consumer.fetchRecords(0).highWatermark()).isZero();
         }
     }
 
@@ -58,7 +57,7 @@ class FetchTest {
 
     @Test
     void isolatedNodeReportsNoStaleEndAndThenAnError() {
-        assertThat(fetchRecords(0).highWatermark()).isZero();
+        assertThat(consumer.fetchRecords(0).highWatermark()).isZero();
         listeners
                 .world
                 .getNetwork()
@@ -66,9 +65,9 @@ class FetchTest {
         listeners.awaitResult(listeners.sendBatch(1, 0, 0, List.of(0)));
         listeners.world.runFor(Duration.ofSeconds(2));
 
-        assertThat(fetchRecords(0).highWatermark()).isEqualTo(-1);
+        assertThat(consumer.fetchRecords(0).highWatermark()).isEqualTo(-1);
         listeners.world.runFor(Backend.REQUEST_TIMEOUT.plusSeconds(5));
-        assertThat(fetchRecords(0).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        assertThat(consumer.fetchRecords(0).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
     }
 
     @ParameterizedTest
@@ -108,25 +107,11 @@ class FetchTest {
     }
 
     private PartitionData fetchUntilAnswer(long offset) {
-        return Stream.generate(() -> fetchRecords(offset))
+        return Stream.generate(() -> consumer.fetchRecords(offset))
                 .limit(60)
                 .filter(data ->
                         data.errorCode() != Errors.NONE.code() || data.records().sizeInBytes() > 0)
                 .findFirst()
                 .orElseThrow();
-    }
-
-    private PartitionData fetchRecords(long offset) {
-        var partition = new FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(1 << 20);
-        var request = new FetchRequestData()
-                .setMinBytes(1)
-                .setMaxWaitMs(500)
-                .setTopics(List.of(new FetchTopic().setTopic(TOPIC).setPartitions(List.of(partition))));
-        return listeners
-                .awaitResult(listeners.callListener(0, _ -> session.fetchRecords(request)))
-                .responses()
-                .getFirst()
-                .partitions()
-                .getFirst();
     }
 }

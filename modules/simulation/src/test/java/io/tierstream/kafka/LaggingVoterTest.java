@@ -95,7 +95,7 @@ class LaggingVoterTest {
                 .setTopics(List.of(new ListOffsetsTopic().setName(TOPIC).setPartitions(List.of(partition))));
 
         var response = listeners.callListener(
-                LISTENER_WITHOUT_LAYOUT, backend -> new OffsetQueries(backend).listOffsets(request, ClientKind.OTHER));
+                LISTENER_WITHOUT_LAYOUT, backend -> new OffsetQueries(backend).listOffsets(request));
         endOutage(listeners);
 
         assertThat(listeners

@@ -172,7 +172,7 @@ class ListOffsetsTest {
         var request = new ListOffsetsRequestData().setTopics(List.of(topic));
         return listeners
                 .awaitResult(listeners.callListener(
-                        0, backend -> new OffsetQueries(backend).listOffsets(request, ClientKind.JAVA)))
+                        0, backend -> new OffsetQueries(backend).listOffsets(request)))
                 .topics()
                 .getFirst()
                 .partitions();

@@ -86,7 +86,7 @@ class ListenerMemoryTest {
         var request = new FetchRequestData()
                 .setTopics(List.of(new FetchTopic().setTopic(TOPIC).setPartitions(partitions)));
         listeners.awaitResult(
-                listeners.callListener(0, backend -> new FetchSession(backend, ClientKind.JAVA).fetchRecords(request)));
+                listeners.callListener(0, backend -> new FetchSession(backend).fetchRecords(request)));
     }
 
     private static void joinGroup(

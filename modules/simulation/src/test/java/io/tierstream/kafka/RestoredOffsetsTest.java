@@ -200,8 +200,8 @@ class RestoredOffsetsTest {
         long secondOffset = restoreAndAppend(second);
 
         assertThatThrownBy(() -> locateOffset(second, firstOffset + 1))
-                .hasCauseInstanceOf(OffsetOutOfRangeException.class);
-        assertThat(locateOffset(second, secondOffset + 1)).isEqualTo(secondOffset);
+                .isInstanceOf(OffsetOutOfRangeException.class);
+        assertThat(locateOffset(second, secondOffset + 1)).isEqualTo(secondOffset + 1);
         assertThat(locateOffset(second, 1000))
                 .as("an offset that the original has lost")
                 .isEqualTo(secondOffset);
@@ -225,18 +225,12 @@ class RestoredOffsetsTest {
                 .baseOffset();
     }
 
-    /** Returns the first offset of the segment in which a fetch at {@code offset} starts. */
-    private static long locateOffset(SimulatedListeners listeners, long offset) {
-        return listeners
-                .awaitResult(listeners.callListener(
-                        0,
-                        backend -> new OffsetQueries(backend)
-                                .locateOffset(new TopicPartition(TOPIC, 0), offset, LeaderEpochs.NONE, false)))
-                .link()
-                .getBaseOffset();
-    }
+    /** Returns the offset of the first record that a consumer at {@code offset} receives. */
+private static long locateOffset(SimulatedListeners listeners, long offset) {
+return new SimulatedConsumer(listeners, 0, 0).readToEnd(offset).firstKey();
+}
 
-    @Test
+@Test
     void lagIncludesPartitionsWithoutACommit() {
         var listeners = new SimulatedListeners(1, true);
         listeners.awaitResult(listeners.admin.createStream("wide", StreamConfig.DEFAULT.withPartitions(3), List.of()));

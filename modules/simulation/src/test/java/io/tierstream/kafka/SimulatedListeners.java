@@ -53,7 +53,8 @@ final class SimulatedListeners {
     final AdminOperations admin;
     final List<SimulatedProcess> processes = new ArrayList<>();
     final List<KafkaLoop> loops = new ArrayList<>();
-    private final SimulatedProcess adminProcess;
+    final List<ReadMemory> readMemories = new ArrayList<>();
+private final SimulatedProcess adminProcess;
     private final List<ProducePipeline> pipelines = new ArrayList<>();
 
     /** The topic has one partition, or is an ordered stream of three segments. */
@@ -92,12 +93,12 @@ final class SimulatedListeners {
         for (int index = 0; index < LISTENER_COUNT; index++) {
             SimulatedProcess process = world.startProcess("listener" + index);
             var self = new NodeInfo(index + 1, 0, cluster.getAddresses().get(index), "", List.of(), 0, 9092, null);
-            var loop = new KafkaLoop(
-                    new KafkaConfig(self, "", 1, 1),
+            readMemories.add(new ReadMemory(64 << 20));
+var loop = new KafkaLoop(
+                    new KafkaConfig(self, "", 1),
                     process.createEventLoop(),
                     process.getWorkers(),
-                    new ReadMemory(64 << 20),
-                    ListenerHeap.divideHeap(heapBytes));
+                    readMemories.getLast(), ListenerHeap.divideHeap(heapBytes));
             // Each listener sees itself as the only broker.
             List<Member> members = new ArrayList<>(view.members());
             members.replaceAll(

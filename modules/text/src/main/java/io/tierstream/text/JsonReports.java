@@ -1,5 +1,6 @@
 package io.tierstream.text;
 
+import io.tierstream.protocol.model.Routing;
 import io.tierstream.client.GroupDescription;
 import io.tierstream.client.KafkaGroupDescription;
 import io.tierstream.client.StreamDescription;
@@ -30,7 +31,11 @@ public final class JsonReports {
 
     public static Map<String, Object> describeStream(StreamDescription description) {
         Map<String, Object> fields = describeSettings(description.stream());
-        fields.put("epoch", description.epoch());
+        if (description.stream().config().routing() == Routing.ORDERED) {
+fields.put("topic_boundaries", description.stream().getTopic().boundaries().stream().map(Bytes::toString).toList());
+}
+fields.put("topic_partition_count", description.stream().countPartitions());
+fields.put("epoch", description.epoch());
         if (description.startTime() != null) {
             fields.put("start_time", description.startTime().toString());
         }

@@ -159,8 +159,7 @@ final class KafkaClients {
     private static ReadHistory readToLatestOffsets(ClientContext context, boolean isFromTail, long skippedOffsetCount) {
         var attempt = new ReadAttempt(context, isFromTail ? Selection.ALL.withFromTail() : Selection.ALL);
         try (var consumer = createConsumer(context, Map.of("auto.offset.reset", "none"))) {
-            List<TopicPartition> partitions = IntStream.range(0, Workload.PARTITION_COUNT)
-                    .mapToObj(partition -> new TopicPartition(context.getStreamName(), partition))
+            List<TopicPartition> partitions = consumer.partitionsFor(context.getStreamName()).stream().map(partition -> new TopicPartition(partition.topic(), partition.partition()))
                     .toList();
             consumer.assign(partitions);
             long requestMicros = RunClock.getMicros();

@@ -1,5 +1,6 @@
 package io.tierstream.checker.workload;
 
+import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.checker.cluster.Endpoints;
 import io.tierstream.checker.history.History;
 import io.tierstream.checker.history.Interval;
@@ -87,7 +88,8 @@ public final class Workload {
     }
 
     private StreamHistory createStream(String suffix, StreamConfig config) {
-        clients.getAdmin().createStream(namePrefix + suffix, config, List.of());
+        TopicOptions topic = config.routing() == Routing.HASHED ? TopicOptions.ofPartitionCount(2) : TopicOptions.DEFAULT;
+clients.getAdmin().createStream(namePrefix + suffix, config, List.of(), topic);
         return history.addStream(
                 namePrefix + suffix,
                 new Retention(Duration.ofMillis(config.retentionMillis()), config.retentionBytes()));
@@ -255,25 +257,21 @@ public final class Workload {
                         reader -> JavaReaders.followBriefly(reader, Selection.ALL, Duration.ofMillis(500))));
         load.startLoop("old-cut-reader", Right.READ, truncated, 200, JavaReaders::readFromOldStart);
         load.startLoop("cli-reader", Right.READ, ordered, 6_000, CommandClients::readRandomSelection);
-        load.startLoop(
-                "kafka-reader",
-                Right.READ,
-                partitioned,
-                500,
-                context -> KafkaClients.readToLatestOffsets(context, true));
-        load.startLoop(
-                "kafka-start-reader",
-                Right.READ,
-                sized,
-                500,
-                context -> KafkaClients.readToLatestOffsets(context, false));
-    }
+        for (StreamHistory stream : List.of(partitioned, ordered, hashed)) {
+load.startLoop("kafka-reader", Right.READ, stream, 500, context -> KafkaClients.readToLatestOffsets(context, true));
+}
+for (StreamHistory stream : List.of(sized, truncated)) {
+load.startLoop("kafka-start-reader", Right.READ, stream, 500, context -> KafkaClients.readToLatestOffsets(context, false));
+}
+}
 
     private void startGroups() {
         startGroup("orderly-group", ordered, 3, GroupMembers::runOrderlyMember);
         startGroup("failing-group", hashed, 3, GroupMembers::runFailingMember);
         startGroup("kafka-group", partitioned, 1, KafkaClients::runGroupMember);
-        startGroup("rebalancing-kafka-group", partitioned, 3, KafkaClients::runRebalancingMember);
+        startGroup("kafka-group", ordered, 1, KafkaClients::runGroupMember);
+startGroup("rebalancing-kafka-group", partitioned, 3, KafkaClients::runRebalancingMember);
+startGroup("rebalancing-kafka-group", hashed, 2, KafkaClients::runRebalancingMember);
         history.recordSkippedCheck(
                 "repetitions of committed events in group=rebalancing-kafka-group, which a replaced member can return");
     }
@@ -323,9 +321,7 @@ public final class Workload {
                 AdminClients.recordTotals(context);
             });
         }
-        for (StreamHistory stream : List.of(partitioned, sized)) {
-            readers.startOperation(
-                    "final-kafka-reader",
+        for (StreamHistory stream : getStreams()) { readers.startOperation( "final-kafka-reader",
                     Right.READ,
                     stream,
                     context -> KafkaClients.readToLatestOffsets(context, false));

@@ -1,5 +1,7 @@
 package io.tierstream.client.admin;
 
+import io.tierstream.protocol.model.LayoutParts;
+import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.client.Admin;
 import io.tierstream.client.RestoreResult;
 import io.tierstream.client.StreamDescription;
@@ -80,7 +82,11 @@ public final class AdminOperations {
     }
 
     public CompletableFuture<Layout> createStream(String name, StreamConfig config, List<Bytes> splitKeys) {
-        var request = new CreateStream(createToken(), name, config, convertKeys(config.routing(), splitKeys));
+        return createStream(name, config, splitKeys, TopicOptions.DEFAULT);
+}
+
+public CompletableFuture<Layout> createStream(String name, StreamConfig config, List<Bytes> splitKeys, TopicOptions topic) {
+var request = new CreateStream(createToken(), name, config, convertKeys(config.routing(), splitKeys), topic);
         if (guard.equals(ChangeGuard.NONE)) {
             return cluster.callController(request, Layout.class);
         }
@@ -93,8 +99,27 @@ public final class AdminOperations {
     }
 
     public CompletableFuture<Layout> updateStream(String name, StreamUpdate update) {
-        return prepareUpdate(name)
-                .thenCompose(prepared -> configureStream(name, prepared, update))
+return updateStream(name, update, TopicOptions.DEFAULT);
+}
+
+/** New partitions first get their segment boundaries, and afterwards new segments, which have the topic's new numbering. */
+public CompletableFuture<Layout> updateStream(String name, StreamUpdate update, TopicOptions topic) {
+if (!topic.hasPartitions()) {
+return changeSettings(name, update, topic);
+}
+return getLayoutForChange(name)
+.thenCompose(layout -> scaleSegments(layout.stream(), topic.computeBoundaries(layout.stream().config().routing()), List.of()))
+.thenCompose(ignored -> changeSettings(name, update, topic))
+.thenCompose(layout -> LayoutParts.split(layout.segments()).sendInOrder((index, part) -> scaleSegments(layout.stream(), List.of(), part.stream().map(segment -> segment.range().start()).toList())))
+.thenCompose(ignored -> getLayout(name));
+}
+
+private CompletableFuture<Layout> scaleSegments(StreamInfo stream, List<Bytes> splitBoundaries, List<Bytes> movedBoundaries) {
+return cluster.callController(new ScaleStream(createToken(), stream.name(), stream.streamId(), splitBoundaries, List.of(), movedBoundaries), Layout.class);
+}
+
+private CompletableFuture<Layout> changeSettings(String name, StreamUpdate update, TopicOptions topic) {
+return prepareUpdate(name).thenCompose(prepared -> configureStream(name, prepared, update, topic))
                 .thenCompose(layout -> update.retentionMillis() == null && update.retentionBytes() == null
                         ? CompletableFuture.completedFuture(layout)
                         : awaitManifests(layout).thenApply(ignored -> layout));
@@ -109,7 +134,7 @@ public final class AdminOperations {
     }
 
     /** Repeats the update, with a new lookup, if one with a later lookup has replaced the settings. */
-    private CompletableFuture<Layout> configureStream(String name, UpdatePrepared prepared, StreamUpdate update) {
+    private CompletableFuture<Layout> configureStream(String name, UpdatePrepared prepared, StreamUpdate update, TopicOptions topic) {
         var request = new ConfigureStream(
                 prepared.requestToken(),
                 name,
@@ -121,7 +146,7 @@ public final class AdminOperations {
                 update.retentionBytes(),
                 update.quotaBytesPerSecond(),
                 update.addedColumns(),
-                update.storage());
+                update.storage(), topic);
         return cluster.callController(request, Layout.class)
                 .exceptionallyCompose(error -> Failures.unwrapError(error).getCode() == ErrorCode.FENCED
                         // The first id stays, so that the controller refuses to change a recreated stream.
@@ -129,8 +154,7 @@ public final class AdminOperations {
                                 .thenCompose(next -> configureStream(
                                         name,
                                         new UpdatePrepared(
-                                                next.requestToken(), prepared.streamId(), next.configVersion()),
-                                        update))
+                                                next.requestToken(), prepared.streamId(), next.configVersion()), update, topic))
                         : CompletableFuture.failedFuture(error));
     }
 
@@ -218,9 +242,7 @@ public final class AdminOperations {
                 }
             }
             List<Bytes> starts = partitions.stream().map(Partitions::getStart).toList();
-            return cluster.callController(
-                    new ScaleStream(createToken(), name, layout.stream().streamId(), List.of(), List.of(), starts),
-                    Layout.class);
+            return scaleSegments(layout.stream(), List.of(), starts);
         });
     }
 

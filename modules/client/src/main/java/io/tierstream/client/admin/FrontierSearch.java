@@ -1,5 +1,7 @@
 package io.tierstream.client.admin;
 
+import java.util.stream.Stream;
+import io.tierstream.protocol.model.TopicCounts;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.message.RestoreMessage.FindSegmentTails;
@@ -138,7 +140,18 @@ final class FrontierSearch {
         return timeMicros;
     }
 
-    private void fetchTails(List<SegmentInfo> segments, CompletableFuture<Boolean> result) {
+    /** Returns the time after the last event that the frontier and its ancestors have. */
+long computeEndTime() {
+return tails.values().stream().mapToLong(SegmentTail::lastAppendTimeMicros).reduce(0, Math::max) + 1;
+}
+
+/** Returns the least {@link TopicCounts#getOrigin} of the frontier. For a missing segment, that of any ancestor stands in. */
+long findOldestOrigin() {
+Stream<SegmentTail> candidates = getMissingSegments().isEmpty() ? frontier.values().stream().map(segment -> tails.get(segment.segmentId())) : tails.values().stream();
+return candidates.mapToLong(tail -> TopicCounts.getOrigin(tail.topicCounts())).min().orElse(-1);
+}
+
+private void fetchTails(List<SegmentInfo> segments, CompletableFuture<Boolean> result) {
         Map<Integer, List<Long>> idsByContainer = new TreeMap<>();
         for (SegmentInfo segment : segments) {
             if (requestedIds.add(segment.segmentId()) && timesByContainer.containsKey(segment.containerId())) {

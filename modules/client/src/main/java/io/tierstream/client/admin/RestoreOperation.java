@@ -1,5 +1,6 @@
 package io.tierstream.client.admin;
 
+import io.tierstream.protocol.message.ClockMessage;
 import io.tierstream.client.RestoreResult;
 import io.tierstream.client.RestoreResult.RestoredStream;
 import io.tierstream.client.cluster.ClusterClient;
@@ -51,6 +52,10 @@ import java.util.stream.Stream;
 final class RestoreOperation {
     private static final int PARALLEL_STREAM_COUNT = 64;
 
+/** A store with a slower clock can have stamped a lost event this long before the time of a manifest. */
+private static final long MAX_CLOCK_SKEW_MICROS = 2 * ClockMessage.TOLERANCE_MICROS;
+
+
     private final ClusterClient cluster;
     private final Map<Long, String> existingNamesById;
     private final Map<Integer, Long> timesByContainer = new TreeMap<>();
@@ -65,6 +70,7 @@ final class RestoreOperation {
     private final Map<String, RestoredStream> restoredStreams = new TreeMap<>();
     private final Set<String> omittedNames = new TreeSet<>();
     private long generation;
+private String clusterId = "";
     private List<Integer> manifestContainerIds = List.of();
 
     /** {@code existingStreams} are those of the controller, which an interrupted restore has added. */
@@ -77,8 +83,10 @@ final class RestoreOperation {
     CompletableFuture<RestoreResult> restoreCluster() {
         long requestToken = cluster.getLoop().getRandom().nextLong();
         return cluster.callController(new GetClusterStatus(), ClusterStatus.class)
-                .thenCompose(status -> cluster.callContainer(
-                        0, new ClaimBucket(requestToken, status.view().pendingRestore() != null), BucketClaimed.class))
+                .thenCompose(status -> {
+clusterId = status.view().clusterId();
+return cluster.callContainer(0, new ClaimBucket(requestToken, status.view().pendingRestore() != null), BucketClaimed.class);
+})
                 .thenCompose(claim -> {
                     generation = claim.generation();
                     manifestContainerIds = claim.manifestContainerIds();
@@ -176,8 +184,9 @@ final class RestoreOperation {
     }
 
     private CompletableFuture<Void> addStream(
-            StreamInfo stream, StreamParts parts, LineageMark start, FrontierSearch search) {
-        long completeBeforeMicros = search.computeCompleteTime();
+            StreamInfo lostStream, StreamParts parts, LineageMark start, FrontierSearch search) {
+long completeBeforeMicros = search.computeCompleteTime();
+StreamInfo stream = renumberTopic(lostStream, completeBeforeMicros, search);
         restoredStreams.put(stream.name(), new RestoredStream(stream.name(), convertTime(completeBeforeMicros)));
         int homeContainerId = parts.findHomeContainerId(start);
         Set<Integer> containerIds = parts.collectContainerIds(start);
@@ -201,7 +210,16 @@ final class RestoreOperation {
                 .thenRun(() -> {});
     }
 
-    /** The groups' manifest can be older than an earlier restore, whose rewind is then repeated first. */
+    /** The loss of an event changes the ranks of all later ones, so those get Kafka offsets that no consumer has had. */
+private StreamInfo renumberTopic(StreamInfo stream, long completeBeforeMicros, FrontierSearch search) {
+if (stream.config().isPartitioned()) {
+return stream;
+}
+long lossMicros = Math.min(completeBeforeMicros - MAX_CLOCK_SKEW_MICROS, search.computeEndTime());
+return stream.withSettings(stream.config(), stream.getTopic().withRestore(generation, clusterId, lossMicros, search.findOldestOrigin()));
+}
+
+/** The groups' manifest can be older than an earlier restore, whose rewind is then repeated first. */
     private CompletableFuture<?> rewindGroups(long streamId, int containerId, FrontierSearch search) {
         Map<Long, List<SegmentPosition>> endsByGeneration = new TreeMap<>(search.getEarlierEndPositions());
         endsByGeneration.put(generation, search.getEndPositions());

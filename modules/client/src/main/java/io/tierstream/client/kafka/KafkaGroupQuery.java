@@ -1,5 +1,6 @@
 package io.tierstream.client.kafka;
 
+import io.tierstream.client.topic.TimeOffsetReader;
 import io.tierstream.client.KafkaGroupDescription;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
@@ -34,7 +35,7 @@ public final class KafkaGroupQuery {
 
     private final ClusterClient cluster;
     private final PartitionClient partitions;
-    private final StartOffsetSearch.Options searchOptions;
+    private final TimeOffsetReader.Options searchOptions;
     private final LongConsumer memoryMeter;
 
     /** Creates a query without a memory budget, which decodes on the loop and searches for up to the request timeout. */
@@ -51,17 +52,15 @@ public final class KafkaGroupQuery {
         this.cluster = cluster;
         this.partitions = new PartitionClient(cluster, new LayoutCache(cluster));
         this.searchOptions =
-                new StartOffsetSearch.Options(workers, cluster.getLoop().getNanos() + searchTimeoutNanos, memoryMeter);
+                new TimeOffsetReader.Options(workers, cluster.getLoop().getNanos() + searchTimeoutNanos, memoryMeter);
         this.memoryMeter = memoryMeter;
     }
 
     /** Describes the groups with an offset in the stream, in name order. */
     public CompletableFuture<List<KafkaGroupDescription>> describeGroups(String streamName) {
         return cluster.fetchCurrentLayout(streamName, false)
-                .thenCompose(layout -> layout.stream().config().isPartitioned()
-                        ? findGroups(GroupTables.formatKeyPrefix(streamName), Integer.MAX_VALUE)
-                        : CompletableFuture.completedFuture(List.of()));
-    }
+                .thenCompose(layout -> findGroups(GroupTables.formatKeyPrefix(streamName), Integer.MAX_VALUE));
+}
 
     /** Describes the first {@code maxGroupCount} groups, once for each of their streams. */
     public CompletableFuture<List<KafkaGroupDescription>> describeAllGroups(int maxGroupCount) {

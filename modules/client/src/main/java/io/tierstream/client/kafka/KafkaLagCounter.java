@@ -1,5 +1,11 @@
 package io.tierstream.client.kafka;
 
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import io.tierstream.client.topic.RangePartition;
+import io.tierstream.client.topic.TopicClient;
+import io.tierstream.protocol.model.SegmentPosition;
+import io.tierstream.client.topic.TimeOffsetReader;
 import io.tierstream.client.KafkaGroupDescription;
 import io.tierstream.client.KafkaGroupDescription.Partition;
 import io.tierstream.client.cluster.ClusterClient;
@@ -61,23 +67,29 @@ final class KafkaLagCounter {
                 .collect(Collectors.groupingBy(CommittedOffset::partition));
     }
 
-    CompletableFuture<List<KafkaGroupDescription>> countLags(StartOffsetSearch.Options searchOptions) {
+    CompletableFuture<List<KafkaGroupDescription>> countLags(TimeOffsetReader.Options searchOptions) {
         if (groups.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
-        return Futures.collectResults(IntStream.range(0, layout.segments().size())
-                        .mapToObj(this::fetchChain)
+        if (!layout.stream().config().isPartitioned()) {
+return countRangeLags(searchOptions);
+}
+return Futures.collectResults(IntStream.range(0, layout.segments().size()) .mapToObj(this::fetchChain)
                         .toList())
-                .thenCompose(chains -> StartOffsetSearch.findOffsets(
+                .thenCompose(chains -> TimeOffsetReader.readOffsets(
                                 cluster, searchOptions, listPartlyExpiredSegments(chains), layout.startTimeMicros())
-                        .thenApply(startOffsets -> describeGroups(chains, startOffsets)));
+                        .thenApply(startOffsets -> describeGroups(index -> describeDefaultPartition(index, chains.get(index), startOffsets.offsetsBySegmentId()), commit -> describePartition(commit.partition(), commit.offset(), chains.get(commit.partition()), link -> followsRestore(link, commit) ? 0 : commit.offset()))));
+}
+
+private CompletableFuture<List<KafkaGroupDescription>> countRangeLags(TimeOffsetReader.Options searchOptions) {
+var client = new TopicClient(cluster, partitions, searchOptions::workers);
+List<RangePartition> ranges = IntStream.range(0, layout.stream().countPartitions()).mapToObj(index -> new RangePartition(client, layout, index)).toList();
+return RangeLag.fetchOffsets(cluster.getLoop(), ranges, this::lacksCommit, searchOptions.deadlineNanos()).thenApply(lags -> describeGroups(index -> lags.get(index).describeDefault(), commit -> lags.get(commit.partition()).describeCommit(commit.offset())));
     }
 
     private boolean belongsToStream(CommittedOffset commit) {
         return commit.streamId() == layout.stream().streamId()
-                && layout.stream().config().isPartitioned()
-                && commit.partition() >= 0
-                && commit.partition() < layout.segments().size();
+                && commit.partition() >= 0 && commit.partition() < layout.stream().countPartitions();
     }
 
     private List<CommittedOffset> getCommits(int partition) {
@@ -106,15 +118,15 @@ final class KafkaLagCounter {
     }
 
     private IntStream listPartitionsLackingCommit() {
-        return IntStream.range(0, layout.segments().size()).filter(this::lacksCommit);
+        return IntStream.range(0, layout.stream().countPartitions()).filter(this::lacksCommit);
     }
 
-    private List<SegmentInfo> listPartlyExpiredSegments(List<List<Link>> chains) {
+    private List<SegmentPosition> listPartlyExpiredSegments(List<List<Link>> chains) {
         return listPartitionsLackingCommit()
                 .mapToObj(chains::get)
                 .flatMap(List::stream)
                 .filter(this::isPartlyExpired)
-                .map(Link::segment)
+                .map(link -> new SegmentPosition(link.segment(), 0))
                 .toList();
     }
 
@@ -126,29 +138,21 @@ final class KafkaLagCounter {
         return link.tail().endOffset() > 0 && link.tail().lastAppendTimeMicros() >= layout.startTimeMicros();
     }
 
-    /** @param startOffsets the first retained offset within a segment, by segment id */
-    private List<KafkaGroupDescription> describeGroups(List<List<Link>> chains, Map<Long, Long> startOffsets) {
-        List<Partition> defaults = listPartitionsLackingCommit()
-                .mapToObj(index -> describeDefaultPartition(index, chains.get(index), startOffsets))
-                .toList();
-        Map<Integer, Partition> defaultsByIndex =
+    private List<KafkaGroupDescription> describeGroups(IntFunction<Partition> defaultDescriber, Function<CommittedOffset, Partition> commitDescriber) {
+List<Partition> defaults = listPartitionsLackingCommit().mapToObj(defaultDescriber).toList();
+Map<Integer, Partition> defaultsByIndex =
                 defaults.stream().collect(Collectors.toMap(Partition::index, partition -> partition));
         LagSum defaultSum = LagSum.of(defaults.stream());
         return groups.stream()
                 .map(group -> {
                     List<Partition> committed = group.offsets().stream()
-                            .map(commit -> describePartition(
-                                    commit.partition(),
-                                    commit.offset(),
-                                    chains.get(commit.partition()),
-                                    link -> followsRestore(link, commit) ? 0 : commit.offset()))
-                            .toList();
-                    LagSum replacedSum = LagSum.of(committed.stream()
+                            .map(commitDescriber).toList();
+LagSum replacedSum = LagSum.of(committed.stream()
                             .map(partition -> defaultsByIndex.get(partition.index()))
                             .filter(Objects::nonNull));
-                    Long lagEventCount = defaultSum.unknownCount > replacedSum.unknownCount
-                            ? null
-                            : defaultSum.eventCount - replacedSum.eventCount + LagSum.of(committed.stream()).eventCount;
+                    LagSum committedSum = LagSum.of(committed.stream());
+Long lagEventCount = defaultSum.unknownCount + committedSum.unknownCount > replacedSum.unknownCount ? null
+                            : defaultSum.eventCount - replacedSum.eventCount + committedSum.eventCount;
                     return new KafkaGroupDescription(
                             layout.stream().name(),
                             group.name(),
@@ -160,7 +164,8 @@ final class KafkaLagCounter {
                 .toList();
     }
 
-    private Partition describeDefaultPartition(int index, List<Link> chain, Map<Long, Long> startOffsets) {
+    /** {@code startOffsets} has the first retained offset within a segment, by segment id. */
+private Partition describeDefaultPartition(int index, List<Link> chain, Map<Long, Long> startOffsets) {
         if (chain.stream()
                 .anyMatch(link -> isPartlyExpired(link)
                         && !startOffsets.containsKey(link.segment().segmentId()))) {

@@ -124,6 +124,6 @@ public final class FakeSegment {
                 successors,
                 0,
                 FutureEventTimes.NONE,
-                new SegmentUsage(0, getTieredOffset(), 0, 0, 0));
+                new SegmentUsage(0, getTieredOffset(), 0, 0, 0), null);
     }
 }

@@ -235,7 +235,7 @@ public final class OperationDriver {
             int horizon = Math.max(earlierHorizon, page.expiryHorizon());
             if (result.nextHash() == null) {
                 callback.accept(
-                        new Handoff(page.segmentId(), page.lastAppendTimeMicros(), entries, page.partition(), horizon));
+                        new Handoff(page.segmentId(), page.lastAppendTimeMicros(), entries, page.partition(), horizon, page.counts()));
             } else {
                 var request = new GetHandoffPage(page.segmentId(), result.nextHash());
                 collectHandoff(operation, new Step(step.containerId, request), entries, horizon, callback);

@@ -1,5 +1,7 @@
 package io.tierstream.controller.state;
 
+import io.tierstream.protocol.model.Topic;
+import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.message.ClockMessage.ClusterTime;
@@ -70,7 +72,12 @@ public sealed interface Command {
             String name,
             StreamConfig config,
             List<NewSegment> segments,
-            @Since(3) long nonce) implements Command {}
+            @Since(3) long nonce, @Since(4) @Nullable Topic topic) implements Command {
+/** Creates a command as of format version 3, which has no topic. */
+public AddStream(long requestToken, String name, StreamConfig config, List<NewSegment> segments, long nonce) {
+this(requestToken, name, config, segments, nonce, null);
+}
+}
 
     /** A segment that extends from {@code start} to the start of the next one. */
     record NewSegment(Bytes start, int containerId) {}
@@ -91,7 +98,8 @@ public sealed interface Command {
             @Since(3) long streamId,
             @Since(3) long configVersion,
             @Since(4) List<DeclaredColumn> addedColumns,
-            @Since(4) @Nullable Storage storage)
+            @Since(4) @Nullable Storage storage,
+@Since(4) @Nullable TopicOptions topic)
             implements Command {}
 
     /**

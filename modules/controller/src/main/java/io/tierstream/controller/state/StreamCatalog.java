@@ -1,5 +1,6 @@
 package io.tierstream.controller.state;
 
+import io.tierstream.protocol.model.Topic;
 import static io.tierstream.protocol.runtime.Invariants.checkInvariant;
 
 import io.tierstream.controller.state.Command.AddStream;
@@ -277,7 +278,7 @@ public final class StreamCatalog {
         checkNameIsReleased(command.name());
         checkSuccessors(command.segments(), KeyRange.ALL, containerCount);
 
-        var info = new StreamInfo(nextStreamId++, command.name(), command.config(), 1, command.nonce());
+        var info = new StreamInfo(nextStreamId++, command.name(), command.config(), 1, command.nonce(), command.topic());
         List<SegmentInfo> infos = allocateSegments(command.segments(), null);
         List<Segment> segments = infos.stream()
                 .map(segment -> new Segment(segment, info.streamId(), nextOperationId, true))
@@ -329,9 +330,14 @@ public final class StreamCatalog {
                 quota,
                 columnConfig.columns(),
                 columnConfig.storage());
-        if (conditional || !config.equals(info.config())) { // An update that changes nothing still fences earlier ones.
+        Topic topic = command.topic() == null ? info.getTopic() : command.topic().changeTopic(config.routing(), info.getTopic());
+if (!topic.numberings().equals(info.getTopic().numberings()) && stream.getSegments().stream().anyMatch(this::isPending)) {
+// It could be activated with the earlier numbering, and would then drop counts that consumers have seen.
+throw Validation.createConflict("stream name='%s' has a pending segment".formatted(info.name()));
+}
+if (conditional || !config.equals(info.config())) { // An update that changes nothing still fences earlier ones.
             stream.setInfo(
-                    new StreamInfo(info.streamId(), info.name(), config, info.configVersion() + 1, info.nonce()));
+                    info.withSettings(config, topic));
             startConfigDelivery(stream);
         }
         return stream.getLayout(false);
@@ -413,7 +419,7 @@ public final class StreamCatalog {
                         segment,
                         info.streamId(),
                         0,
-                        info.config().isPartitioned() || segment.range().start().getLength() == 0))
+                        info.config().isPartitioned() || segment.range().start().getLength() == 0 || info.getTopic().hasBoundary(segment.range().start())))
                 .toList();
         restoreStream(request, segments);
         StreamState stream = getStream(info.streamId());

@@ -124,7 +124,7 @@ class MetadataStateTest {
                 new Command.ApplyOnce(
                         1,
                         new Command.ChangeStreamConfig(
-                                "fleet", null, 60_000L, null, null, null, 0, 0, List.of(), null)),
+                                "fleet", null, 60_000L, null, null, null, 0, 0, List.of(), null, null)),
                 new Command.AdvanceStart(5, 1000, null, null),
                 new Command.RemoveStream("orders", 6));
 
@@ -144,7 +144,7 @@ class MetadataStateTest {
             state.applyCommand(createSalvageCommand(5, 1));
             state.applyCommand(new Command.FinishStreamListing(2));
             state.applyCommand(
-                    new Command.ChangeStreamConfig("fleet", null, 60_000L, null, null, null, 0, 0, List.of(), null));
+                    new Command.ChangeStreamConfig("fleet", null, 60_000L, null, null, null, 0, 0, List.of(), null, null));
 
             state.applyCommand(createSalvageCommand(5, 9));
 
@@ -327,7 +327,7 @@ class MetadataStateTest {
                         random.nextInt(2), name, StreamConfig.DEFAULT, drawSuccessors(Bytes.EMPTY, random), 1);
             case 4 ->
                 new Command.ChangeStreamConfig(
-                        name, random.nextLong(3), null, Priority.HIGH, null, null, 0, 0, List.of(), null);
+                        name, random.nextLong(3), null, Priority.HIGH, null, null, 0, 0, List.of(), null, null);
             default -> new Command.IncrementSessionEpoch();
         };
     }

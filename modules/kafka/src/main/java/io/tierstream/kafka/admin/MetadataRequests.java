@@ -163,8 +163,8 @@ public record MetadataRequests(Backend backend) {
     /** The entries are created while the response is encoded, so that a waiting response holds only the shared layout. */
     private MetadataResponseTopic describePartitions(
             StreamInfo stream, List<SegmentInfo> segments, Brokers brokers, boolean withEpochs) {
-        int partitionCount = backend.getConfig().countPartitions(stream);
-        int leaderEpoch = withEpochs && stream.config().isPartitioned()
+        int partitionCount = stream.countPartitions();
+        int leaderEpoch = withEpochs
                 ? LeaderEpochs.computeEpoch(stream.streamId())
                 : LeaderEpochs.NONE;
         // A new topic id lets a client accept fewer partitions, and the lower epoch of a cluster which has replaced its

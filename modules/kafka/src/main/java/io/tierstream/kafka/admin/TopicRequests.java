@@ -199,7 +199,7 @@ public record TopicRequests(Backend backend) {
                             settings.put(RETENTION, formatLimit(config.retentionMillis()));
                             // Several partitions share the limit, so that none is sure to keep a part of it.
                             if (config.retentionBytes() == 0
-                                    || backend.getConfig().countPartitions(layout.stream()) == 1) {
+                                    || layout.stream().countPartitions() == 1) {
                                 settings.put(RETENTION_BYTES, formatLimit(config.retentionBytes()));
                             }
                             if (resource.configurationKeys() != null

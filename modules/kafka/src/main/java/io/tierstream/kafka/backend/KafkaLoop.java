@@ -33,7 +33,9 @@ public final class KafkaLoop {
 
     private static final Ramp EVENT_RATE_RAMP = new Ramp(12_000, 40_000);
 
-    private final KafkaConfig config;
+    private static final long MAX_MERGE_BUDGET_BYTES = 256 << 20;
+
+private final KafkaConfig config;
     private final RateMeter eventRate;
     private final EventLoop loop;
     private final Executor decoders;
@@ -84,7 +86,12 @@ public final class KafkaLoop {
         return readMemory.openShare(loop, decoders);
     }
 
-    public ProduceMemory getProduceMemory() {
+    /** Returns the memory for one consumer's events that wait for those of other segments. It must leave space for those. */
+public long getMergeBudgetBytes() {
+return Math.min(readMemory.getLimitBytes() / 8, MAX_MERGE_BUDGET_BYTES);
+}
+
+public ProduceMemory getProduceMemory() {
         return produceMemory;
     }
 

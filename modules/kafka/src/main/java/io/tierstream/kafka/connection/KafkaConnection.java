@@ -529,7 +529,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
             case SaslAuthenticateRequestData data -> completedFuture(sasl.authenticate(data));
             case ProduceRequestData data -> applyProduceTimeout(data, startProduce(data, frame));
             case FetchRequestData data -> getFetchSession().fetchRecords(data);
-            case ListOffsetsRequestData data -> new OffsetQueries(getBackend()).listOffsets(data, clientKind);
+            case ListOffsetsRequestData data -> new OffsetQueries(getBackend()).listOffsets(data);
             case OffsetForLeaderEpochRequestData data -> LeaderEpochs.findEndOffsets(getBackend(), data);
             case InitProducerIdRequestData data ->
                 createProduceRequests(getSession()).initProducerId(data);
@@ -658,7 +658,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private FetchSession getFetchSession() {
         Backend backend = getBackend();
         if (fetchSession == null) {
-            fetchSession = new FetchSession(backend, clientKind);
+            fetchSession = new FetchSession(backend);
         }
         return fetchSession;
     }

@@ -43,7 +43,7 @@ public final class FetchSession implements CursorOwner {
     /** How long a consumer may hold memory for which other readers wait. */
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private final ClientKind clientKind;
+    
     private final KafkaLoop loop;
     private final EventLoop eventLoop;
     private final ReadMemory.Share memory;
@@ -60,8 +60,7 @@ public final class FetchSession implements CursorOwner {
     private record PendingFetch(
             FetchRequestData request, List<Item> items, CompletableFuture<FetchResponseData> response, Timer timer) {}
 
-    public FetchSession(Backend backend, ClientKind clientKind) {
-        this.clientKind = clientKind;
+    public FetchSession(Backend backend) {
         this.loop = backend.getLoop();
         this.eventLoop = loop.getEventLoop();
         this.memory = loop.openReadShare();
@@ -198,16 +197,6 @@ public final class FetchSession implements CursorOwner {
         }
     }
 
-    /**
-     * The Java consumer turns {@code INVALID_TOPIC_EXCEPTION} into an exception that Flink ignores. An offset out of range instead
-     * fails it, or makes it list the offsets, whose error names the cause.
-     */
-    private Errors selectError(Errors error) {
-        return clientKind == ClientKind.JAVA && error == Errors.INVALID_TOPIC_EXCEPTION
-                ? Errors.OFFSET_OUT_OF_RANGE
-                : error;
-    }
-
     private FetchResponseData createResponse(FetchRequestData request, List<Item> items) {
         responseNanos = eventLoop.getNanos();
         var response = new FetchResponseData();
@@ -221,7 +210,7 @@ public final class FetchSession implements CursorOwner {
             PartitionCursor cursor = item.cursor;
             var data = new FetchResponseData.PartitionData().setPartitionIndex(item.partition.partition());
             if (cursor.error != null && cursor.getBufferedBytes() == 0) {
-                data.setErrorCode(selectError(cursor.error.error()).code());
+                data.setErrorCode(cursor.error.error().code());
                 reader.dropCursor(item.partition);
             }
             data.setHighWatermark(cursor.getHighWatermark()).setLastStableOffset(data.highWatermark());

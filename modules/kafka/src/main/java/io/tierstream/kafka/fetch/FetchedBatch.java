@@ -23,10 +23,22 @@ public final class FetchedBatch implements BaseRecords {
     private final long baseOffset;
     private final long baseTimestamp;
     private final int leaderEpoch;
-    private final List<Event> events;
+    private final List<Entry> entries;
     private final int byteCount;
 
-    /** Writes a response, whose record batches may be of this class. */
+    /** {@code contentBytes} is the encoded length of the event's key, value and headers. */
+record Entry(long offset, Event event, int contentBytes) {
+Entry(long offset, Event event) {
+this(offset, event, measureContent(event));
+}
+
+/** Returns at least the encoded length. */
+int estimateBytes() {
+return DefaultRecord.MAX_RECORD_OVERHEAD + contentBytes;
+}
+}
+
+/** Writes a response, whose record batches may be of this class. */
     public static final class FrameWriter extends ByteBufferAccessor {
         public FrameWriter(ByteBuffer frame) {
             super(frame);
@@ -43,15 +55,15 @@ public final class FetchedBatch implements BaseRecords {
         }
     }
 
-    /** {@code events} are not empty, and have consecutive offsets from {@code baseOffset}. */
-    FetchedBatch(long baseOffset, int leaderEpoch, List<Event> events) {
-        this.leaderEpoch = leaderEpoch;
-        this.baseOffset = baseOffset;
-        this.baseTimestamp = Math.max(getTimestamp(events.getFirst()), 0);
-        this.events = events;
-        int length = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
-        for (int index = 0; index < events.size(); index++) {
-            int bodyLength = measureBody(index);
+    /** {@code entries} are not empty, and their offsets ascend by less than 2^31 in all. */
+FetchedBatch(int leaderEpoch, List<Entry> entries) {
+this.leaderEpoch = leaderEpoch;
+this.baseOffset = entries.getFirst().offset;
+this.baseTimestamp = Math.max(getTimestamp(entries.getFirst().event), 0);
+this.entries = entries;
+int length = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+for (Entry entry : entries) {
+int bodyLength = measureBody(entry);
             length += ByteUtils.sizeOfVarint(bodyLength) + bodyLength;
         }
         this.byteCount = length;
@@ -67,28 +79,21 @@ public final class FetchedBatch implements BaseRecords {
         throw new UnsupportedOperationException("a FetchedBatch is written by a FrameWriter");
     }
 
-    /** Returns a record's timestamp: the event time, or else the append time. */
     static long getTimestamp(Event event) {
-        boolean hasEventTime = event.eventTimeMicros() != EventRecord.NO_EVENT_TIME;
-        return Math.floorDiv(hasEventTime ? event.eventTimeMicros() : event.appendTimeMicros(), 1000);
-    }
+return Math.floorDiv(event.getTimestampMicros(), 1000);
+}
 
-    /** Returns at least the encoded length of {@code event}. */
-    static int estimateBytes(Event event) {
-        return DefaultRecord.MAX_RECORD_OVERHEAD + measureContent(event);
-    }
-
-    private void writeBatch(ByteBuffer output) {
+private void writeBatch(ByteBuffer output) {
         output.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
         long maxTimestamp = baseTimestamp;
-        for (int index = 0; index < events.size(); index++) {
-            maxTimestamp = Math.max(maxTimestamp, getTimestamp(events.get(index)));
-            writeRecord(output, index);
+        for (Entry entry : entries) {
+            maxTimestamp = Math.max(maxTimestamp, getTimestamp(entry.event));
+            writeRecord(output, entry);
         }
         DefaultRecordBatch.writeHeader(
                 output.flip(),
                 baseOffset,
-                events.size() - 1,
+                (int) (entries.getLast().offset - baseOffset),
                 byteCount,
                 RecordBatch.MAGIC_VALUE_V2,
                 CompressionType.NONE,
@@ -102,23 +107,23 @@ public final class FetchedBatch implements BaseRecords {
                 false,
                 false,
                 leaderEpoch,
-                events.size());
+                entries.size());
     }
 
-    private int measureBody(int index) {
-        Event event = events.get(index);
+    private int measureBody(Entry entry) {
+        Event event = entry.event;
         return 1
                 + ByteUtils.sizeOfVarlong(getTimestamp(event) - baseTimestamp)
-                + ByteUtils.sizeOfVarint(index)
-                + measureContent(event);
+                + ByteUtils.sizeOfVarint((int) (entry.offset - baseOffset))
+                + entry.contentBytes;
     }
 
-    private void writeRecord(ByteBuffer output, int index) {
-        Event event = events.get(index);
-        ByteUtils.writeVarint(measureBody(index), output);
+    private void writeRecord(ByteBuffer output, Entry entry) {
+        Event event = entry.event;
+        ByteUtils.writeVarint(measureBody(entry), output);
         output.put((byte) 0);
         ByteUtils.writeVarlong(getTimestamp(event) - baseTimestamp, output);
-        ByteUtils.writeVarint(index, output);
+        ByteUtils.writeVarint((int) (entry.offset - baseOffset), output);
         writeField(output, event.key());
         writeField(output, event.value());
         ByteUtils.writeVarint(event.headers().size(), output);

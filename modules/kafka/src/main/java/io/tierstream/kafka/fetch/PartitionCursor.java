@@ -1,5 +1,7 @@
 package io.tierstream.kafka.fetch;
 
+import io.tierstream.client.topic.EventLeases;
+import java.io.Reader;
 import io.tierstream.client.Event;
 import io.tierstream.kafka.backend.LeaderEpochs;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
@@ -24,26 +26,19 @@ final class PartitionCursor {
 
     private static final long UNKNOWN_WATERMARK = -1;
 
-    private final Deque<BufferedEvents> buffer = new ArrayDeque<>();
-    private long nextOffset;
+    final EventLeases leases = new EventLeases();
+private final Deque<FetchedBatch.Entry> buffer = new ArrayDeque<>();
+private long nextOffset;
     private long receivedOffset;
     private long bufferedBytes;
 
     /** The consumer's {@link LeaderEpochs epoch}, which is checked when the position is located, and which its batches carry. */
     int leaderEpoch = LeaderEpochs.NONE;
 
-    /** The segment that is being read, or null while the position is being located. */
-    @Nullable
-    SegmentInfo segment;
+    /** Null while the position is being located, and after an error. */
+PartitionLog.@Nullable Reader reader;
 
-    /** The partition offset of that segment's offset 0. */
-    long baseOffset;
-
-    /** The stream as of the time when the position was located. */
-    @Nullable
-    Layout layout;
-
-    /** A lower bound on the partition's end. */
+/** A lower bound on the partition's end. */
     private long highWatermark = UNKNOWN_WATERMARK;
 
     /** When the owner last reported the partition's end. */
@@ -55,20 +50,6 @@ final class PartitionCursor {
     /** The reason why the cursor cannot continue, which follows its buffered events. */
     @Nullable
     ApiError error;
-
-    /** Consecutive events, and the action that returns their share of the reader's buffer. */
-    private static final class BufferedEvents {
-        final long firstOffset;
-        final List<Event> events;
-        final Runnable releaseAction;
-        int nextIndex;
-
-        BufferedEvents(long firstOffset, List<Event> events, Runnable releaseAction) {
-            this.firstOffset = firstOffset;
-            this.events = events;
-            this.releaseAction = releaseAction;
-        }
-    }
 
     PartitionCursor(long offset) {
         this.nextOffset = offset;
@@ -107,50 +88,45 @@ final class PartitionCursor {
         highWatermark = Math.max(highWatermark, receivedOffset);
     }
 
-    /** Buffers the next events of {@link #segment}. */
-    void addEvents(List<Event> events, Runnable releaseAction) {
-        buffer.add(new BufferedEvents(receivedOffset, events, releaseAction));
-        for (Event event : events) {
-            bufferedBytes += FetchedBatch.estimateBytes(event);
-        }
-        receivedOffset += events.size();
-        highWatermark = Math.max(highWatermark, receivedOffset);
-    }
+    void addEvent(long offset, Event event) {
+var entry = new FetchedBatch.Entry(offset, event);
+buffer.add(entry);
+bufferedBytes += entry.estimateBytes();
+skipTo(offset + 1);
+}
 
-    /** Removes events for a batch of at most {@code maxBytes}, or with {@code atLeastOne} a single larger event. */
+void closeReader() {
+if (reader != null) {
+reader.close();
+reader = null;
+}
+}
+
+/** Removes events for a batch of at most {@code maxBytes}, or with {@code atLeastOne} a single larger event. */
     BaseRecords takeRecords(int maxBytes, boolean atLeastOne) {
         if (buffer.isEmpty()) {
-            return nextOffset < receivedOffset && highWatermark == receivedOffset
-                    ? takeSkippedOffsets()
-                    : MemoryRecords.EMPTY;
-        }
-        long firstOffset = buffer.element().firstOffset + buffer.element().nextIndex;
-        List<Event> events = new ArrayList<>();
-        long batchBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
-        for (BufferedEvents first = buffer.peek(); first != null; first = buffer.peek()) {
-            if (first.firstOffset + first.nextIndex != firstOffset + events.size()) {
-                break;
-            }
-            Event event = first.events.get(first.nextIndex);
-            int eventBytes = FetchedBatch.estimateBytes(event);
-            batchBytes += eventBytes;
-            if (batchBytes > maxBytes && !(atLeastOne && events.isEmpty())) {
-                break;
-            }
-            events.add(event);
-            bufferedBytes -= eventBytes;
-            if (++first.nextIndex == first.events.size()) {
-                buffer.remove().releaseAction.run();
-            }
-        }
-        if (events.isEmpty()) {
-            return MemoryRecords.EMPTY;
-        }
-        nextOffset = firstOffset + events.size();
-        return new FetchedBatch(firstOffset, leaderEpoch, events);
-    }
+            return nextOffset < receivedOffset && highWatermark == receivedOffset ? takeSkippedOffsets() : MemoryRecords.EMPTY;
+}
+long firstOffset = buffer.element().offset();
+List<FetchedBatch.Entry> entries = new ArrayList<>();
+long batchBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+for (FetchedBatch.Entry first = buffer.peek(); first != null && first.offset() - firstOffset < Integer.MAX_VALUE; first = buffer.peek()) {
+batchBytes += first.estimateBytes();
+if (batchBytes > maxBytes && !(atLeastOne && entries.isEmpty())) {
+break;
+}
+entries.add(buffer.remove());
+bufferedBytes -= first.estimateBytes();
+}
+if (entries.isEmpty()) {
+return MemoryRecords.EMPTY;
+}
+nextOffset = entries.getLast().offset() + 1;
+leases.releaseEvents(entries.size());
+return new FetchedBatch(leaderEpoch, entries);
+}
 
-    /** Returns a batch without records, as compaction leaves in Kafka, which moves the consumer to the partition's end. */
+/** Returns a batch without records, as compaction leaves in Kafka, which moves the consumer to the partition's end. */
     private MemoryRecords takeSkippedOffsets() {
         nextOffset = receivedOffset;
         ByteBuffer batch = ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
@@ -172,9 +148,8 @@ final class PartitionCursor {
 
     /** Forgets the buffered events, so that {@link #takeRecords} does not take their offsets for skipped ones. */
     void discardEvents() {
-        while (!buffer.isEmpty()) {
-            buffer.remove().releaseAction.run();
-        }
+        buffer.clear();
+leases.releaseAll();
         bufferedBytes = 0;
         receivedOffset = nextOffset;
     }

@@ -1,57 +1,46 @@
 package io.tierstream.kafka.fetch;
 
-import static java.util.Objects.requireNonNull;
-
-import io.tierstream.client.Event;
-import io.tierstream.client.ReaderOptions;
-import io.tierstream.client.reader.EventBatch;
-import io.tierstream.client.reader.EventFilter;
-import io.tierstream.client.reader.SegmentReader;
 import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.KafkaErrors;
 import io.tierstream.protocol.model.ErrorCode;
-import io.tierstream.protocol.model.Generations;
-import io.tierstream.protocol.model.Routing;
-import io.tierstream.protocol.model.SegmentInfo;
-import io.tierstream.protocol.model.TierstreamException;
+import org.apache.kafka.common.protocol.Errors;
+import io.tierstream.client.Event;
+import io.tierstream.client.topic.EventLeases;
 import io.tierstream.protocol.runtime.EventLoop;
+import java.util.concurrent.Executor;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.Executor;
-import java.util.function.LongConsumer;
-import java.util.function.Predicate;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.protocol.Errors;
-import org.jspecify.annotations.Nullable;
+import io.tierstream.kafka.backend.KafkaErrors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
+import java.util.function.LongConsumer;
+import java.util.Map;
+import io.tierstream.client.topic.PartitionListener;
+import java.util.function.Predicate;
+import io.tierstream.client.topic.SegmentFeed;
+import java.util.Set;
+import io.tierstream.protocol.model.TierstreamException;
+import org.apache.kafka.common.TopicPartition;
 /**
- * Fills the cursors of one connection from whichever tier holds their events, and follows each partition's chain. It
- * reports an offset as out of range only after the partition's owner has confirmed its range. Confined to its event loop.
+ * Fills the cursors of one connection from whichever tier holds their events. It reports an offset as out of range only after the
+ * partition's owners have confirmed its range. Confined to its event loop.
  */
-final class PartitionReader implements SegmentReader.Listener {
+final class PartitionReader {
     private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReader.class);
-    private static final long BUFFER_BYTES = 32 << 20;
 
     /** An estimate for a cursor without events, its subscription, and the requests that locate it. */
     static final long CURSOR_BYTES = 1 << 10;
 
+    /** About what one fetch takes from a partition. */
+    private static final long BACKLOG_BYTES = 1 << 20;
+
     private final Backend backend;
     private final EventLoop loop;
-    private final Executor decoders;
-    private final LongConsumer memoryListener;
+    private final SegmentFeed feed;
     private final Runnable changeListener;
     private final Map<TopicPartition, PartitionCursor> cursors = new HashMap<>();
-    private final Map<Long, PartitionCursor> cursorsBySegment = new HashMap<>();
 
     /** The partitions that were being read when events of one of them had expired. */
     private final Set<TopicPartition> possiblyExpired = new HashSet<>();
-
-    private @Nullable SegmentReader reader;
 
     /**
      * Creates a reader without cursors.
@@ -62,8 +51,11 @@ final class PartitionReader implements SegmentReader.Listener {
     PartitionReader(Backend backend, Executor decoders, LongConsumer memoryListener, Runnable changeListener) {
         this.backend = backend;
         this.loop = backend.getCluster().getLoop();
-        this.decoders = decoders;
-        this.memoryListener = memoryListener;
+        this.feed = new SegmentFeed(
+                backend.getCluster(),
+                index -> index == 0 ? decoders : backend.getLoop().openReadShare(),
+                memoryListener,
+                backend.getLoop().getMergeBudgetBytes());
         this.changeListener = changeListener;
     }
 
@@ -91,11 +83,11 @@ final class PartitionReader implements SegmentReader.Listener {
         PartitionCursor cursor = cursors.remove(partition);
         if (cursor != null) {
             backend.getLoop().getHeap().cursors().addBytes(-CURSOR_BYTES);
-            stopCursor(cursor);
+            cursor.closeReader();
             cursor.discardEvents();
         }
         if (cursors.isEmpty()) {
-            closeReader();
+            feed.closeIdleReaders();
         }
     }
 
@@ -107,119 +99,26 @@ final class PartitionReader implements SegmentReader.Listener {
                 .forEach(this::dropCursor);
     }
 
-    /** Asks the owner for the partition's end. The absence of events does not tell it, since they may be delayed. */
     private void refreshWatermark(PartitionCursor cursor) {
-        if (cursor.segment == null
+        if (cursor.reader == null
                 || cursor.refreshing
                 || cursor.requestNanos - cursor.watermarkNanos < PartitionCursor.WATERMARK_INTERVAL_NANOS) {
             return;
         }
         cursor.refreshing = true;
-        backend.getPartitions()
-                .findLink(requireNonNull(cursor.layout).stream(), cursor.segment, Long.MAX_VALUE)
-                .whenComplete((last, error) -> {
-                    if (error == null) {
-                        cursor.confirmWatermark(last.getEndOffset(), loop.getNanos());
-                    } else {
-                        failCursor(cursor, error); // The consumer then looks for another leader.
-                    }
-                });
-    }
-
-    @Override
-    public void onEvents(EventBatch batch) {
-        List<Event> events = batch.events();
-        var release = new SharedRelease(batch);
-        for (int startIndex = 0, endIndex = 1; startIndex < events.size(); startIndex = endIndex++) {
-            Event first = events.get(startIndex);
-            while (endIndex < events.size() && events.get(endIndex).segmentId() == first.segmentId()) {
-                endIndex++;
-            }
-            PartitionCursor cursor = cursorsBySegment.get(first.segmentId());
-            if (cursor == null) {
-                continue;
-            }
-            if (first.appendTimeMicros() < requireNonNull(cursor.layout).expiryTimeMicros()) {
-                failCursor(cursor, Errors.OFFSET_OUT_OF_RANGE.exception("the record has expired"));
-            } else if (cursor.baseOffset + first.offset() == cursor.getReceivedOffset()) {
-                cursor.addEvents(events.subList(startIndex, endIndex), release.retain());
+        cursor.reader.fetchEndOffset().whenComplete((endOffset, error) -> {
+            if (error == null) {
+                cursor.confirmWatermark(endOffset, loop.getNanos());
             } else {
-                failCursor(
-                        cursor,
-                        new IllegalStateException("segmentId=%d continued at offset=%d, expected %d"
-                                .formatted(
-                                        first.segmentId(),
-                                        first.offset(),
-                                        cursor.getReceivedOffset() - cursor.baseOffset)));
+                failCursor(cursor, error); // The consumer then looks for another leader.
             }
-        }
-        release.run();
-        changeListener.run();
-    }
-
-    @Override
-    public void onSegmentEnd(SegmentInfo segment, List<SegmentInfo> successors) {
-        PartitionCursor cursor = cursorsBySegment.remove(segment.segmentId());
-        if (cursor != null && successors.isEmpty()) {
-            failCursor(cursor, requireNonNull(cursor.layout).stream().createDeletedException());
-        } else if (cursor != null
-                && Generations.getGeneration(successors.getFirst().segmentId())
-                        == Generations.getGeneration(segment.segmentId())) {
-            startSegment(cursor, successors.getFirst(), cursor.getReceivedOffset());
-        } else if (cursor != null) {
-            startRestoredSegment(cursor, successors.getFirst());
-        }
-    }
-
-    /** A restore skips offsets, so only the segment's owner knows where it starts. */
-    private void startRestoredSegment(PartitionCursor cursor, SegmentInfo segment) {
-        cursor.segment = segment;
-        cursorsBySegment.put(segment.segmentId(), cursor);
-        backend.getPartitions()
-                .findLink(requireNonNull(cursor.layout).stream(), segment, -1)
-                .whenComplete((link, error) -> {
-                    if (!cursor.equals(cursorsBySegment.get(segment.segmentId()))) {
-                        return;
-                    }
-                    if (error == null) {
-                        startSegment(cursor, segment, link.getBaseOffset());
-                    } else {
-                        failCursor(cursor, error);
-                    }
-                });
-    }
-
-    /** Reports a damaged or missing chunk to its own partition, behind the records before it. */
-    @Override
-    public boolean onSegmentFailure(SegmentInfo segment, TierstreamException error) {
-        PartitionCursor cursor = cursorsBySegment.get(segment.segmentId());
-        if (cursor == null || !KafkaErrors.convertTopicError(error).is(Errors.CORRUPT_MESSAGE)) {
-            return false;
-        }
-        LOGGER.warn("A Kafka consumer cannot continue: {}", error.getMessage());
-        failCursor(cursor, error);
-        return true;
-    }
-
-    /** The failure may concern any partition, so each gets an error and is then located again. */
-    @Override
-    public void onFailure(TierstreamException error) {
-        LOGGER.warn("A Kafka consumer must fetch again: {}", error.getMessage());
-        if (error.getCode() == ErrorCode.DATA_EXPIRED) {
-            possiblyExpired.addAll(cursors.keySet());
-        }
-        closeReader();
-        // Damage that names no segment, such as that of an index page, must not be retried silently either.
-        boolean damaged = KafkaErrors.convertTopicError(error).is(Errors.CORRUPT_MESSAGE);
-        for (PartitionCursor cursor : List.copyOf(cursorsBySegment.values())) {
-            failCursor(cursor, damaged ? error : Errors.NOT_LEADER_OR_FOLLOWER.exception(error.getMessage()));
-        }
+        });
     }
 
     private void locateCursor(TopicPartition partition, PartitionCursor cursor) {
         new OffsetQueries(backend)
                 .locateOffset(partition, cursor.getNextOffset(), cursor.leaderEpoch, possiblyExpired.remove(partition))
-                .whenComplete((location, error) -> {
+                .whenComplete((found, error) -> {
                     if (!cursor.equals(cursors.get(partition))) {
                         return;
                     }
@@ -227,65 +126,73 @@ final class PartitionReader implements SegmentReader.Listener {
                         failCursor(cursor, error);
                         return;
                     }
-                    cursor.layout = location.layout();
-                    cursor.confirmWatermark(location.endOffset(), loop.getNanos());
-                    startSegment(
-                            cursor, location.link().segment(), location.link().getBaseOffset());
+                    cursor.confirmWatermark(found.location().endOffset(), loop.getNanos());
+                    cursor.reader = found.location()
+                            .readerFactory()
+                            .apply(feed, new CursorFiller(partition, cursor, found.layout().expiryTimeMicros()));
                 });
     }
 
-    private void startSegment(PartitionCursor cursor, SegmentInfo segment, long baseOffset) {
-        if (reader == null) {
-            var filter = new EventFilter(ReaderOptions.DEFAULT, Routing.PARTITIONED);
-            reader = new SegmentReader(backend.getCluster(), decoders, filter, BUFFER_BYTES, this);
-        }
-        cursor.segment = segment;
-        cursor.baseOffset = baseOffset;
-        cursor.skipTo(baseOffset);
-        cursorsBySegment.put(segment.segmentId(), cursor);
-        reader.startSegment(segment, cursor.getReceivedOffset() - baseOffset);
-    }
-
-    private void stopCursor(PartitionCursor cursor) {
-        if (cursor.segment != null && cursorsBySegment.remove(cursor.segment.segmentId(), cursor) && reader != null) {
-            reader.stopSegment(cursor.segment.segmentId());
-        }
-    }
-
     private void failCursor(PartitionCursor cursor, Throwable error) {
-        stopCursor(cursor);
-        cursor.error = KafkaErrors.convertTopicError(error);
+        cursor.closeReader();
+        if (cursor.error == null) {
+            cursor.error = KafkaErrors.convertTopicError(error);
+        }
         changeListener.run();
     }
 
-    private void closeReader() {
-        if (reader != null) {
-            reader.close();
-            reader = null;
-        }
-    }
+    private final class CursorFiller implements PartitionListener {
+        private final TopicPartition partition;
+        private final PartitionCursor cursor;
 
-    /** Releases a batch once every cursor that holds a part of it has run this action. */
-    private final class SharedRelease implements Runnable {
-        private final EventBatch batch;
-        private int referenceCount = 1;
+        /** As of the time when the position was located. Containers can learn it later. */
+        private final long expiryMicros;
 
-        SharedRelease(EventBatch batch) {
-            this.batch = batch;
-            memoryListener.accept(batch.byteCount());
-        }
+        private boolean expired;
 
-        SharedRelease retain() {
-            referenceCount++;
-            return this;
+        CursorFiller(TopicPartition partition, PartitionCursor cursor, long expiryMicros) {
+            this.partition = partition;
+            this.cursor = cursor;
+            this.expiryMicros = expiryMicros;
         }
 
         @Override
-        public void run() {
-            if (--referenceCount == 0) {
-                memoryListener.accept(-batch.byteCount());
-                batch.releaseAction().run();
+        public EventLeases getLeases() {
+            return cursor.leases;
+        }
+
+        @Override
+        public void onEvent(long offset, Event event) {
+            expired |= event.appendTimeMicros() < expiryMicros;
+            if (!expired) {
+                cursor.addEvent(offset, event);
             }
+        }
+
+        @Override
+        public void onProgress(long nextOffset) {
+            if (expired) {
+                failCursor(cursor, Errors.OFFSET_OUT_OF_RANGE.exception("the record has expired"));
+            } else {
+                cursor.skipTo(nextOffset);
+                changeListener.run();
+            }
+        }
+
+        @Override
+        public boolean hasBacklog() {
+            return cursor.getBufferedBytes() >= BACKLOG_BYTES;
+        }
+
+        /** The error follows the buffered records. Damage is reported even if it names no segment, such as that of an index page. */
+        @Override
+        public void onFailure(TierstreamException error, boolean attributed) {
+            LOGGER.warn("A Kafka consumer of partition={} must fetch again: {}", partition, error.getMessage());
+            if (error.getCode() == ErrorCode.DATA_EXPIRED) {
+                possiblyExpired.add(partition);
+            }
+            boolean reported = attributed || KafkaErrors.convertTopicError(error).is(Errors.CORRUPT_MESSAGE);
+            failCursor(cursor, reported ? error : Errors.NOT_LEADER_OR_FOLLOWER.exception(error.getMessage()));
         }
     }
 }

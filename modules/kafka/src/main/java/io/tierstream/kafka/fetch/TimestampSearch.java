@@ -1,5 +1,6 @@
 package io.tierstream.kafka.fetch;
 
+import io.tierstream.kafka.fetch.PartitionLog.Match;
 import static java.util.Objects.requireNonNull;
 
 import io.tierstream.client.ReaderOptions;
@@ -44,7 +45,7 @@ final class TimestampSearch implements SegmentReader.Listener {
     private @Nullable Position position;
     private long baseOffset;
 
-    record Match(long offset, long timestamp) {}
+    
 
     /** {@code options} select the records that can match. */
     TimestampSearch(Backend backend, StreamInfo stream, int partition, ReaderOptions options, long minTimestamp) {

@@ -1,5 +1,6 @@
 package io.tierstream.kafka.group;
 
+import io.tierstream.kafka.backend.TopicPartitions;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -235,7 +236,7 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
         if (!backend.mayRead(stream.name())) {
             throw Errors.TOPIC_AUTHORIZATION_FAILED.exception();
         }
-        backend.getConfig().checkPartition(stream, partition.partitionIndex());
+        TopicPartitions.checkWritable(stream, partition.partitionIndex());
         if (partition.committedOffset()
                 != 0) { // A consumer that has returned to 0 keeps the old epoch until its next record.
             LeaderEpochs.checkEpoch(partition.committedLeaderEpoch(), stream);

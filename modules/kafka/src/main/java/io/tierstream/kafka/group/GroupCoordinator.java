@@ -317,7 +317,7 @@ public final class GroupCoordinator {
     private CompletableFuture<Integer> fetchPartitionCount(String topic) {
         return backend.getLayouts()
                 .getRecentLayout(topic)
-                .thenApply(layout -> backend.getConfig().countPartitions(layout.stream()))
+                .thenApply(layout -> layout.stream().countPartitions())
                 .exceptionallyCompose(error -> Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)
                         ? CompletableFuture.completedFuture(0)
                         : failedFuture(error));

@@ -1,5 +1,6 @@
 package io.tierstream.kafka.produce;
 
+import io.tierstream.kafka.backend.TopicPartitions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -179,7 +180,7 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
                         .setBaseOffset(-1);
                 topicResponse.partitionResponses().add(result);
                 try {
-                    backend.getConfig().checkPartition(layout.join().stream(), partition.index());
+                    TopicPartitions.checkWritable(layout.join().stream(), partition.index());
                     MemoryRecords input =
                             partition.records() instanceof MemoryRecords records ? records : MemoryRecords.EMPTY;
                     ProducedBatch batch = decodeBatch(input, decodedBytes);

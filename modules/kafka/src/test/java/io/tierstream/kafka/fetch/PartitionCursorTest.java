@@ -12,7 +12,7 @@ class PartitionCursorTest {
 
     @Test
     void doesNotMoveTheConsumerPastDiscardedEvents() {
-        cursor.addEvents(List.of(new Event(null, new byte[1], List.of(), 0, 0, 1, 5)), () -> {});
+        cursor.addEvent(5, new Event(null, new byte[1], List.of(), 0, 0, 1, 5));
         cursor.discardEvents();
 
         assertThat(cursor.takeRecords(1 << 20, true).sizeInBytes()).isZero();

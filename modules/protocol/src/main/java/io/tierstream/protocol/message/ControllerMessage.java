@@ -1,5 +1,6 @@
 package io.tierstream.protocol.message;
 
+import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
@@ -182,8 +183,11 @@ public sealed interface ControllerMessage extends Message {
      * @param boundaries routing bytes at which the first segments start
      */
     @TypeId(110)
-    record CreateStream(long requestToken, String name, StreamConfig config, List<Bytes> boundaries)
-            implements ControllerMessage {}
+    record CreateStream(long requestToken, String name, StreamConfig config, List<Bytes> boundaries, TopicOptions topic) implements ControllerMessage {
+public CreateStream(long requestToken, String name, StreamConfig config, List<Bytes> boundaries) {
+this(requestToken, name, config, boundaries, TopicOptions.DEFAULT);
+}
+}
 
     /**
      * The lookup before a {@link ConfigureStream}. The result is {@link UpdatePrepared}.
@@ -215,7 +219,7 @@ public sealed interface ControllerMessage extends Message {
             @Nullable Long retentionBytes,
             @Nullable Long quotaBytesPerSecond,
             List<DeclaredColumn> addedColumns,
-            @Nullable Storage storage)
+            @Nullable Storage storage, @Nullable TopicOptions topic)
             implements ControllerMessage {}
 
     /** Lists streams in name order, from the first name after {@code afterName}. The result is {@link Streams}. */

@@ -1,5 +1,6 @@
 package io.tierstream.protocol.message;
 
+import io.tierstream.protocol.model.TopicCounts;
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.CheckpointSpace;
@@ -190,6 +191,7 @@ public sealed interface SegmentMessage extends Message {
      *
      * @param lastAppendTimeMicros exactly the append time of the event before {@code endOffset}; any value if there is none
      * @param baseOffset the partition offset of the segment's offset 0; 0 unless the stream is partitioned
+     * @param topicCounts null if the stream is partitioned, or the segment was activated before format version 4
      * @param futureTimes of the partition up to this end; none unless the stream is partitioned
      */
     record SegmentTail(
@@ -198,8 +200,18 @@ public sealed interface SegmentMessage extends Message {
             long lastAppendTimeMicros,
             List<SegmentInfo> successors,
             long baseOffset,
-            FutureEventTimes futureTimes,
-            SegmentUsage usage) {}
+            FutureEventTimes futureTimes, SegmentUsage usage, @Nullable TopicCounts topicCounts) {}
+
+/** Asks where the first events at or after {@code timeMicros} are in segments. The result is {@link TimeOffsets}. */
+@TypeId(1140)
+record FindTimeOffsets(List<Long> segmentIds, long timeMicros) implements SegmentMessage {}
+
+/** {@code bounds} are in the order of the request. */
+@TypeId(1141)
+record TimeOffsets(List<OffsetBounds> bounds) implements SegmentMessage {}
+
+/** Both are included. Without such an event, both are the segment's end. */
+record OffsetBounds(long minOffset, long maxOffset) {}
 
     /**
      * The size of a segment's events, and how many are in object storage.

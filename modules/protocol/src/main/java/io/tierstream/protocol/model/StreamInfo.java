@@ -1,5 +1,7 @@
 package io.tierstream.protocol.model;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.tierstream.protocol.codec.Since;
 
 /**
@@ -9,21 +11,41 @@ import io.tierstream.protocol.codec.Since;
  * @param configVersion increases with each update, so that a delayed message cannot restore older settings
  * @param nonce a random number that distinguishes the stream from those with its id in other clusters, and that a restore
  *     keeps. It is positive if the stream was created with format version 3 or later, and otherwise negative, or 0 if unknown.
+ * @param storedTopic null before format version 4
  */
 public record StreamInfo(
         long streamId,
         String name,
         StreamConfig config,
         long configVersion,
-        @Since(3) long nonce) {
+        @Since(3) long nonce,
+@Since(4) @Nullable Topic storedTopic) {
+
+/** Describes a stream from before format version 4. */
+public StreamInfo(long streamId, String name, StreamConfig config, long configVersion, long nonce) {
+this(streamId, name, config, configVersion, nonce, null); }
+
     /** Describes a stream whose nonce is unknown. */
     public StreamInfo(long streamId, String name, StreamConfig config, long configVersion) {
         this(streamId, name, config, configVersion, 0);
     }
 
     public StreamInfo withNonce(long newNonce) {
-        return new StreamInfo(streamId, name, config, configVersion, newNonce);
-    }
+        return new StreamInfo(streamId, name, config, configVersion, newNonce, storedTopic); }
+
+/** Returns the number of partitions that Kafka clients see. */
+public int countPartitions() {
+return config.isPartitioned() ? config.partitionCount() : getTopic().getPartitionCount();
+}
+
+public Topic getTopic() {
+return Objects.requireNonNullElse(storedTopic, Topic.LEGACY);
+}
+
+/** Returns the next version of the settings. */
+public StreamInfo withSettings(StreamConfig newConfig, Topic newTopic) {
+return new StreamInfo(streamId, name, newConfig, configVersion + 1, nonce, newTopic);
+}
 
     /** Returns whether {@code otherNonce} can be this stream's. Only a stream that precedes version 3 can have an unknown one. */
     public boolean matchesNonce(long otherNonce) {

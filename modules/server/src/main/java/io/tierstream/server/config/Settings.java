@@ -195,12 +195,6 @@ public final class Settings {
             config -> config.getValue(CONTAINER_LOOP_COUNT),
             "The threads that serve Kafka connections.");
 
-    public static final Setting<Integer> KAFKA_KEYED_PARTITION_COUNT = define(
-            "kafka.keyed-partition-count",
-            SettingType.ofInteger(1, 10_000),
-            "12",
-            "The partitions that an ordered or hashed stream shows to Kafka producers. Must be the same on all nodes.");
-
     public static final Setting<Boolean> WARM_UP = defineDerived(
             "store.warm-up",
             SettingType.BOOLEAN,

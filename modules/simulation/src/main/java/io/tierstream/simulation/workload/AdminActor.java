@@ -1,5 +1,7 @@
 package io.tierstream.simulation.workload;
 
+import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.client.StreamDescription;
 import io.tierstream.client.StreamUpdate;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
@@ -21,23 +23,22 @@ final class AdminActor implements Actor {
         SPLIT,
         MERGE,
         SPLIT_AND_MERGE,
-        FLUSH,
-        UPDATE
-    }
+        FLUSH, UPDATE, PARTITION }
 
     private final TestStream stream;
     private final Choices choices;
     private final List<Operation> operations;
     private final int maxIntervalMillis;
     private Operation operation = Operation.CREATE;
-    private boolean finished;
+    private int partitionChangeCount;
+private boolean finished;
 
     AdminActor(TestStream stream) {
         this.stream = stream;
         this.choices = stream.choices;
         this.operations = choices.chooseSubset(
-                List.of(Operation.SPLIT, Operation.MERGE, Operation.SPLIT_AND_MERGE, Operation.FLUSH, Operation.UPDATE),
-                0.7);
+                List.of(Operation.SPLIT, Operation.MERGE, Operation.SPLIT_AND_MERGE, Operation.FLUSH, Operation.UPDATE), 0.7);
+this.partitionChangeCount = choices.chooseOne(List.of(0, 0, 0, 2));
         this.maxIntervalMillis = choices.chooseMagnitude(200, 3000);
     }
 
@@ -48,12 +49,16 @@ final class AdminActor implements Actor {
             return;
         }
         operation = stream.created ? choices.chooseOne(operations) : Operation.CREATE;
-        stream.manualScaleCount += operation == Operation.SPLIT || isMerging() ? 1 : 0;
+        if (stream.created && partitionChangeCount > 0 && choices.chooseBoolean(0.3)) {
+partitionChangeCount--;
+operation = Operation.PARTITION;
+}
+stream.manualScaleCount += operation == Operation.SPLIT || isMerging() ? 1 : 0;
         switch (operation) {
             case CREATE ->
                 awaitResult(
                         client,
-                        client.admin().createStream(stream.name, stream.config, chooseSplitKeys(0.1)),
+                        client.admin().createStream(stream.name, stream.config, chooseSplitKeys(0.1), chooseTopic()),
                         _ -> stream.created = true);
             case SPLIT ->
                 awaitResult(client, client.admin().scaleStream(stream.name, chooseSplitKeys(0.1), List.of()), _ -> {});
@@ -62,7 +67,11 @@ final class AdminActor implements Actor {
                         client,
                         client.admin().getLayout(stream.name).thenCompose(layout -> mergeSegments(client, layout)),
                         _ -> {});
-            case FLUSH -> flushStream(client);
+            case PARTITION -> {
+stream.topicDense = false;
+awaitResult(client, client.admin().updateStream(stream.name, new StreamUpdate(null, null, null), chooseTopic()), _ -> {});
+}
+case FLUSH -> flushStream(client);
             case UPDATE -> {
                 var update = new StreamUpdate(
                         (long) choices.chooseMagnitude(4000, 200_000),
@@ -90,7 +99,11 @@ final class AdminActor implements Actor {
         return operation == Operation.MERGE || operation == Operation.SPLIT_AND_MERGE;
     }
 
-    private List<Bytes> chooseSplitKeys(double probability) {
+    private TopicOptions chooseTopic() {
+return stream.config.routing() == Routing.HASHED ? TopicOptions.ofPartitionCount(choices.chooseInt(1, 3)) : TopicOptions.ofBoundaries(chooseSplitKeys(0.05));
+}
+
+private List<Bytes> chooseSplitKeys(double probability) {
         List<Bytes> keys = choices.chooseSubset(stream.keys, probability);
         return (keys.isEmpty() && stream.created ? List.of(choices.chooseOne(stream.keys)) : keys)
                 .stream().filter(key -> key.getLength() > 0).toList();
@@ -112,7 +125,8 @@ final class AdminActor implements Actor {
                         .filter(boundary -> !boundaries.contains(boundary))
                         .sorted()
                         .toList();
-        var request = new ScaleStream(
+        stream.topicDense &= mergeBoundaries.stream().noneMatch(layout.stream().getTopic()::hasBoundary);
+var request = new ScaleStream(
                 choices.getRandom().nextLong(),
                 stream.name,
                 layout.stream().streamId(),

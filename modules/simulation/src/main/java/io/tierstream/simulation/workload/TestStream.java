@@ -43,6 +43,10 @@ final class TestStream {
 
     Phase phase = Phase.RUNNING;
     boolean created;
+
+/** False once a segment may span Kafka partitions. */
+boolean topicDense = true;
+
     int manualScaleCount;
 
     /** The encoded size of the events that have been acknowledged. */

@@ -110,7 +110,8 @@ public final class HistoryGenerator {
                 0,
                 false,
                 segment.firstAppendTimeMicros(),
-                segment.sealTimeMicros());
+                segment.sealTimeMicros(),
+segment.topicCounts());
         var totals = new SliceTotals(root.summary().storedBytes(), startMicros, 0, 0, 0);
         var longStream = new StreamSnapshot(
                 stream.stream(), List.of(), List.of(longSegment), 0, 0, totals, Long.MIN_VALUE, List.of(), false);

@@ -1,5 +1,6 @@
 package io.tierstream.store.container;
 
+import io.tierstream.store.read.TimeOffsetSearch;
 import io.tierstream.protocol.message.FenceMessage;
 import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
@@ -201,7 +202,9 @@ final class ContainerServices {
         Consumer<TierstreamException> errorSender = error -> sender.accept(Failure.of(error));
         if (request.body() instanceof ListChunks listing) {
             Tasks.handleOutcome(context.loop(), catalog.listChunks(listing), sender::accept, errorSender);
-        } else if (request.body() instanceof FingerprintMessage query) {
+        } else if (request.body() instanceof SegmentMessage.FindTimeOffsets query) {
+Tasks.handleOutcome(context.loop(), TimeOffsetSearch.findOffsets(context.state(), catalog, query), sender::accept, errorSender);
+} else if (request.body() instanceof FingerprintMessage query) {
             Tasks.handleOutcome(context.loop(), fingerprints.executeRequest(query), sender::accept, errorSender);
         } else if (request.body() instanceof IcebergMessage.ContainerRequest query) {
             Tasks.handleOutcome(context.loop(), catalog.executeRequest(query), sender::accept, errorSender);

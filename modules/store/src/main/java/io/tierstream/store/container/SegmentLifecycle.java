@@ -1,5 +1,8 @@
 package io.tierstream.store.container;
 
+import java.util.Objects;
+import io.tierstream.protocol.model.Topic;
+import io.tierstream.protocol.model.TopicCounts;
 import io.tierstream.protocol.message.RestoreMessage.RecreateSegments;
 import io.tierstream.protocol.message.SegmentMessage;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
@@ -96,7 +99,7 @@ final class SegmentLifecycle {
     /** Creates and activates, without events, those segments of a restored stream's frontier that are not active yet. */
     void recreateSegments(RecreateSegments request) {
         addSegments(request.stream(), List.of(), request.segments());
-        var handoff = new Handoff(0, request.startMicros(), List.of(), null, 0);
+        var handoff = new Handoff(0, request.startMicros(), List.of());
         request.segments().forEach(info -> activateSegment(info.segmentId(), List.of(handoff)));
     }
 
@@ -124,7 +127,9 @@ final class SegmentLifecycle {
         if (segment.getStatus() != Segment.Status.PENDING) {
             return;
         }
-        long lastAppendTimeMicros = 0;
+        Topic topic = segment.getStream().getTopic();
+// The ranks before a restore's numbering are final.
+long lastAppendTimeMicros = Math.max(topic.getLastNumbering().fromMicros(), 0);
         int expiryHorizon = 0;
         List<WriterEntry> entries = new ArrayList<>();
         for (Handoff handoff : handoffs) {
@@ -139,8 +144,8 @@ final class SegmentLifecycle {
         if (partition != null) {
             partition = partition.skipLostOffsets(handoffs.getFirst().segmentId(), segmentId);
         }
-        context.writer()
-                .appendRecord(new SegmentActivated(segmentId, lastAppendTimeMicros, entries, partition, expiryHorizon));
+        TopicCounts counts = segment.getStream().config().isPartitioned() ? null : TopicCounts.inheritCounts(topic, segment.getRange(), handoffs.stream().map(Handoff::counts).filter(Objects::nonNull).toList());
+context.writer().appendRecord(new SegmentActivated(segmentId, lastAppendTimeMicros, entries, partition, expiryHorizon, counts));
     }
 
     void inheritWriterEntries(long segmentId, List<WriterEntry> entries) {
@@ -200,7 +205,7 @@ final class SegmentLifecycle {
                         lastAppendTimeMicros,
                         page.entries(),
                         last ? segment.createSuccessorState() : null,
-                        segment.getExpiryHorizon()),
+                        segment.getExpiryHorizon(), segment.createParentCounts()),
                 last ? null : page.endHash());
     }
 

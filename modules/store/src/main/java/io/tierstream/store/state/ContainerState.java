@@ -1,5 +1,6 @@
 package io.tierstream.store.state;
 
+import io.tierstream.protocol.model.TopicCounts;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.chunk.ChunkMetadata;
 import io.tierstream.protocol.codec.RecordCodec;
@@ -297,8 +298,7 @@ public final class ContainerState {
             return Math.max(0, getGroupAndTableBytes() - previousBytes);
         }
         return record instanceof StoreRecord.WriterEntriesSaved
-                        || record instanceof StoreRecord.ManifestConfirmed
-                        || record instanceof StoreRecord.FenceExtended
+                        || record instanceof AppendTimeAdvanced || record instanceof StoreRecord.ManifestConfirmed || record instanceof StoreRecord.FenceExtended
                 ? 0
                 : encodedBytes;
     }
@@ -318,9 +318,9 @@ public final class ContainerState {
                     long lastAppendTimeMicros,
                     List<WriterEntry> writerEntries,
                     PartitionState partition,
-                    int expiryHorizon) -> {
+                    int expiryHorizon, TopicCounts topicCounts) -> {
                 getSegmentForUpdate(segmentId)
-                        .activate(lastAppendTimeMicros, writerEntries, partition, expiryHorizon, nowNanos);
+                        .activate(lastAppendTimeMicros, writerEntries, partition, expiryHorizon, topicCounts, nowNanos);
                 activeSegmentCount++;
             }
             case SegmentSealed(long segmentId, List<SegmentInfo> successors, long timeMicros) -> {

@@ -1,5 +1,6 @@
 package io.tierstream.store.state;
 
+import io.tierstream.protocol.model.TopicCounts;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
@@ -47,6 +48,7 @@ public final class Segment {
     private Status status = Status.PENDING;
     private List<SegmentInfo> successors = List.of();
     private @Nullable PartitionOffsets partition;
+private @Nullable TopicCounts topicCounts;
     private TieredPrefix tiered = new TieredPrefix(0, Long.MIN_VALUE);
     private long endOffset;
     private long appendedBytes;
@@ -78,8 +80,7 @@ public final class Segment {
                 snapshot.lastAppendTimeMicros(),
                 WriterEntryPacker.unpackEntries(getRange().start(), snapshot.writerEntries(), sessions),
                 snapshot.partition(),
-                snapshot.expiryHorizon(),
-                nowNanos);
+                snapshot.expiryHorizon(), snapshot.topicCounts(), nowNanos);
         handoffRetained |= snapshot.handoffRetained();
         status = snapshot.status();
         successors = snapshot.successors();
@@ -125,7 +126,12 @@ public final class Segment {
         return partition == null ? null : partition.createState(endOffset, lastAppendTimeMicros, this::hasWriter);
     }
 
-    public Status getStatus() {
+    /** Returns what the successors count, or null if the stream is partitioned. */
+public TopicCounts.@Nullable Parent createParentCounts() {
+return partition == null ? new TopicCounts.Parent(getRange(), endOffset, topicCounts) : null;
+}
+
+public Status getStatus() {
         return status;
     }
 
@@ -147,8 +153,7 @@ public final class Segment {
                         getTieredPrefix().endOffset(),
                         getTieredPrefix().lastAppendTimeMicros(),
                         firstAppendTimeMicros,
-                        sealTimeMicros));
-    }
+                        sealTimeMicros), topicCounts); }
 
     public long getEndOffset() {
         return endOffset;
@@ -268,8 +273,8 @@ public final class Segment {
             long inheritedAppendTimeMicros,
             List<WriterEntry> writerEntries,
             @Nullable PartitionState partitionState,
-            int expiryHorizon,
-            long nowNanos) {
+            int expiryHorizon, @Nullable TopicCounts inheritedCounts, long nowNanos) {
+topicCounts = inheritedCounts;
         if (getStream().config().isPartitioned()) {
             partition = new PartitionOffsets(
                     Objects.requireNonNullElse(partitionState, PartitionState.INITIAL), stream.getWriters());
@@ -431,7 +436,5 @@ public final class Segment {
                 tiered,
                 getExpiryHorizon(),
                 handoffRetained,
-                firstAppendTimeMicros,
-                sealTimeMicros);
-    }
+                firstAppendTimeMicros, sealTimeMicros, topicCounts); }
 }

@@ -1,5 +1,6 @@
 package io.tierstream.store.state;
 
+import io.tierstream.protocol.model.TopicCounts;
 import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
@@ -39,8 +40,8 @@ public sealed interface StoreRecord {
             long lastAppendTimeMicros,
             List<WriterEntry> writerEntries,
             @Nullable PartitionState partition,
-            @Since(2) int expiryHorizon)
-            implements StoreRecord {}
+            @Since(2) int expiryHorizon,
+@Since(4) @Nullable TopicCounts topicCounts) implements StoreRecord {}
 
     /** {@code timeMicros} is only reported, and orders nothing. */
     @TypeId(4)
@@ -271,7 +272,8 @@ public sealed interface StoreRecord {
             @Since(2) int expiryHorizon,
             @Since(2) boolean handoffRetained,
             @Since(2) long firstAppendTimeMicros,
-            @Since(2) long sealTimeMicros) {}
+            @Since(2) long sealTimeMicros,
+@Since(4) @Nullable TopicCounts topicCounts) {}
 
     /** The events of a segment that have been tiered, whether or not they have been dropped since. */
     record TieredPrefix(long endOffset, long lastAppendTimeMicros) {}

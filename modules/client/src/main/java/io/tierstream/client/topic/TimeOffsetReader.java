@@ -1,5 +1,7 @@
-package io.tierstream.client.kafka;
+package io.tierstream.client.topic;
 
+import org.jspecify.annotations.Nullable;
+import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.client.Event;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.ClusterClient;
@@ -19,36 +21,39 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 
-/** Reads the first retained event of segments whose earlier events have expired. Confined to its cluster client's loop. */
-final class StartOffsetSearch implements SegmentReader.Listener {
+/** Reads the first event of segments from an append time on. Confined to its cluster client's loop. */
+public final class TimeOffsetReader implements SegmentReader.Listener {
     /** About the decoded size of the largest slice. */
     private static final long BUFFER_BYTES = 32 << 20;
 
     private final SegmentReader reader;
     private final Map<Long, Long> offsetsBySegmentId = new HashMap<>();
-    private final CompletableFuture<Map<Long, Long>> result = new CompletableFuture<>();
+    private final CompletableFuture<Result> result = new CompletableFuture<>();
 
-    /** The parameters are those of {@link KafkaGroupQuery}. */
-    record Options(Executor workers, long deadlineNanos, LongConsumer memoryMeter) {}
+    /** {@code failure} is that of the reader, if it has had one. */
+public record Result(Map<Long, Long> offsetsBySegmentId, @Nullable TierstreamException failure) {}
 
-    private StartOffsetSearch(ClusterClient cluster, Executor workers, long startMicros) {
+/** {@code memoryMeter} receives the size of the buffer. */
+    public record Options(Executor workers, long deadlineNanos, LongConsumer memoryMeter) {}
+
+    private TimeOffsetReader(ClusterClient cluster, Executor workers, long startMicros) {
         var options = ReaderOptions.DEFAULT.withFromTime(Instant.EPOCH.plus(startMicros, ChronoUnit.MICROS));
         reader = new SegmentReader(cluster, workers, new EventFilter(options, Routing.PARTITIONED), BUFFER_BYTES, this);
     }
 
     /**
      * Returns the offset of each segment's first event at or after {@code startMicros}, by segment id. It omits those that are not
-     * found by the deadline or before a failure, so that the other lags are reported while the object store is down.
+     * found by the deadline or before a failure, so that the others are known while the object store is down.
      */
-    static CompletableFuture<Map<Long, Long>> findOffsets(
-            ClusterClient cluster, Options options, List<SegmentInfo> segments, long startMicros) {
+    public static CompletableFuture<Result> readOffsets(
+            ClusterClient cluster, Options options, List<SegmentPosition> starts, long startMicros) {
         long timeoutNanos = options.deadlineNanos() - cluster.getLoop().getNanos();
-        if (segments.isEmpty() || timeoutNanos <= 0) {
-            return CompletableFuture.completedFuture(Map.of());
+        if (starts.isEmpty() || timeoutNanos <= 0) {
+            return CompletableFuture.completedFuture(new Result(Map.of(), null));
         }
         options.memoryMeter().accept(BUFFER_BYTES);
-        var search = new StartOffsetSearch(cluster, options.workers(), startMicros);
-        segments.forEach(segment -> search.reader.startSegment(segment, 0));
+        var search = new TimeOffsetReader(cluster, options.workers(), startMicros);
+        starts.forEach(start -> search.reader.startSegment(start.segment(), start.offset()));
         Timer timer = cluster.getLoop().schedule(timeoutNanos, search::completeResult);
         return search.result.whenComplete((offsets, error) -> {
             timer.cancel();
@@ -74,7 +79,7 @@ final class StartOffsetSearch implements SegmentReader.Listener {
 
     @Override
     public void onFailure(TierstreamException error) {
-        completeResult();
+result.complete(new Result(offsetsBySegmentId, error));
     }
 
     private void completeIfDone() {
@@ -84,6 +89,6 @@ final class StartOffsetSearch implements SegmentReader.Listener {
     }
 
     private void completeResult() {
-        result.complete(offsetsBySegmentId);
+        result.complete(new Result(offsetsBySegmentId, null));
     }
 }

@@ -1,0 +1,420 @@
+package io.tierstream.client.topic;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.Deque;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.client.Event;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.client.cluster.Failures;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.protocol.event.Header;
+import io.tierstream.protocol.model.KeyRange;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import io.tierstream.protocol.model.SegmentFrontier;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.concurrent.TimeUnit;
+import static java.util.Objects.requireNonNull;
+import io.tierstream.protocol.model.Topic.Numbering;
+
+/**
+ * Reads one partition of an ordered or hashed stream in the order of its {@link Topic}. It passes an event on once every other unfinished
+ * segment has shown a later event, its end, or a later watermark, so a partition with one segment never waits. Confined to its cluster
+ * client's loop.
+ */
+public final class PartitionMerger implements SegmentFeed.Sink {
+    private static final long CREDIT_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** After this, a merge that waits for an unavailable segment stops delaying the other partitions of its feed. */
+    private static final long MAX_CREDIT_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final int EVENT_OVERHEAD_BYTES = 96;
+    private static final int HEADER_OVERHEAD_BYTES = 64;
+
+    private final RangePartition partition;
+    private final TopicClient client;
+    private final EventLoop loop;
+    private final SegmentFeed feed;
+    private final PartitionListener listener;
+    private final KeyRange range;
+    private final long startOffset;
+    private final Map<Long, Source> sourcesById = new LinkedHashMap<>();
+
+    /** A source's key is raised only when it is first, so the keys of the others are lower bounds. */
+    private final Queue<Source> sourcesByKey = new PriorityQueue<>(PartitionMerger::compareKeys);
+
+    private SegmentFrontier frontier;
+    private Numbering numbering;
+    private long endMicros;
+    private long nextOffset;
+    private long savedOffset;
+    private long maxReceivedMicros = Long.MIN_VALUE;
+    private long progressNanos;
+    private boolean mergeScheduled;
+private boolean creditCheckScheduled;
+    private boolean closed;
+
+    /** A segment that is being read. */
+    private static final class Source {
+        final SegmentInfo segment;
+        final boolean spansPartitions;
+        final Deque<Event> events = new ArrayDeque<>();
+        long keyMicros = Long.MIN_VALUE;
+        long byteCount;
+        long receivedOffset;
+
+        /** No event from {@code receivedOffset} on, in the segment or a descendant, has an earlier append time. */
+        long boundMicros = Long.MIN_VALUE;
+
+        /** The last answer of the container: no event from {@code watermarkOffset} on precedes {@code watermarkMicros}. */
+        long watermarkOffset;
+
+        long watermarkMicros = Long.MIN_VALUE;
+        boolean watermarkRequested;
+        boolean activated;
+        boolean paused;
+
+        /** Not null once all events have been received. */
+        @Nullable
+        List<SegmentInfo> successors;
+
+        Source(SegmentInfo segment, boolean spansPartitions, long offset) {
+            this.segment = segment;
+            this.spansPartitions = spansPartitions;
+            this.receivedOffset = offset;
+            
+        }
+
+        long computeKeyMicros() {
+            if (receivedOffset >= watermarkOffset) {
+                boundMicros = Math.max(boundMicros, watermarkMicros);
+            }
+            return events.isEmpty() ? boundMicros : events.element().appendTimeMicros();
+        }
+    }
+
+    /** Starts at {@code cut}, and skips the events before {@code startOffset}. It does not call {@code listener} yet. */
+    public PartitionMerger(RangePartition partition, RankCut cut, long startOffset, SegmentFeed feed, PartitionListener listener) {
+        this.partition = partition.reopen();
+        this.client = partition.getClient();
+        this.loop = client.getCluster().getLoop();
+        this.feed = feed;
+        this.listener = listener;
+        this.range = partition.getRange();
+        this.startOffset = startOffset;
+        this.numbering = cut.numbering();
+        this.frontier = startSegments(cut);
+    }
+
+    /** Stops reading. The listener receives no further callback, and releases its leases. */
+    public void close() {
+        if (!closed) {
+            closed = true;
+            saveCut();
+            stopSegments();
+        }
+    }
+
+    @Override
+    public void onEvents(List<Event> events, EventLeases.Lease lease) {
+        if (closed) {
+            lease.release();
+            return;
+        }
+        listener.getLeases().addLease(lease);
+        Source source = null;
+        long byteCount = 0;
+        for (Event event : events) {
+            if (source == null || source.segment.segmentId() != event.segmentId()) {
+                source = requireNonNull(sourcesById.get(event.segmentId()));
+            }
+            if (event.offset() != source.receivedOffset++ || event.appendTimeMicros() < source.boundMicros) {
+                feed.addMergeUsage(byteCount, 0);
+                onFailure(createOrderError(source, event), true);
+                return;
+            }
+            long eventBytes = estimateBytes(event);
+            source.events.add(event);
+            source.byteCount += eventBytes;
+            source.boundMicros = event.appendTimeMicros();
+            byteCount += eventBytes;
+            maxReceivedMicros = Math.max(maxReceivedMicros, source.boundMicros);
+        }
+        feed.addMergeUsage(byteCount, 0);
+        mergeEvents();
+    }
+
+    @Override
+    public void onSegmentEnd(SegmentInfo segment, List<SegmentInfo> successors) {
+        if (successors.isEmpty()) {
+            onFailure(partition.getStream().createDeletedException(), true);
+        return;
+}
+Source source = requireNonNull(sourcesById.get(segment.segmentId()));
+source.successors = successors;
+if (source.events.isEmpty()) { // Behind an idle segment it would never be first, and hide its successors' events.
+sourcesByKey.remove(source);
+finishSource(source, successors);
+}
+mergeEvents();
+    }
+
+    @Override
+    public void onFailure(TierstreamException error, boolean attributed) {
+        if (!closed) {
+            closed = true;
+            stopSegments();
+            listener.onFailure(error, attributed);
+        }
+    }
+
+    private SegmentFrontier startSegments(RankCut cut) {
+        numbering = cut.numbering();
+        endMicros = partition.getStream().getTopic().getEndMicros(numbering);
+        nextOffset = cut.offset();
+        savedOffset = nextOffset;
+        var started = new SegmentFrontier(range, cut.positions().stream().map(SegmentPosition::segment).toList());
+        cut.positions().stream()
+                .filter(position -> started.isReadable(position.segment()))
+                .forEach(position -> addSource(position.segment(), position.offset()));
+        return started;
+    }
+
+    private void addSource(SegmentInfo segment, long offset) {
+        var source = new Source(segment, !range.encloses(segment.range()), offset);
+        sourcesById.put(segment.segmentId(), source);
+        sourcesByKey.add(source);
+        feed.addMergeUsage(0, 1);
+        feed.startSegment(this, segment, offset);
+    }
+
+    private void stopSegments() {
+        for (Source source : sourcesById.values()) {
+            feed.stopSegment(this, source.segment.segmentId());
+            feed.addMergeUsage(-source.byteCount, -1);
+        }
+        sourcesById.clear();
+        sourcesByKey.clear();
+    }
+
+    private void mergeEvents() {
+        long previousOffset = nextOffset;
+        int skippedCount = 0;
+        while (true) {
+            Source source = sourcesByKey.remove();
+            Source next = sourcesByKey.peek();
+            long previousBytes = source.byteCount;
+            boolean first;
+            while ((first = raiseKey(source, next)) && !source.events.isEmpty() && source.keyMicros < endMicros) {
+                skippedCount += passEvent(source) ? 0 : 1;
+            }
+            feed.addMergeUsage(source.byteCount - previousBytes, 0);
+            if (source.events.isEmpty() && source.successors != null) {
+                finishSource(source, source.successors);
+            } else {
+                sourcesByKey.add(source);
+                if (first) {
+                    break;
+                }
+            }
+        }
+        if (nextOffset != previousOffset) {
+            progressNanos = loop.getNanos();
+            if (nextOffset - savedOffset >= RecentCuts.MAX_DISTANCE / 2) {
+                saveCut();
+            }
+        }
+        if (sourcesByKey.element().keyMicros >= endMicros) {
+            skippedCount += sourcesById.values().stream().mapToInt(source -> source.events.size()).sum();
+            startNextNumbering();
+        } else {
+            controlSources();
+        }
+        listener.getLeases().releaseEvents(skippedCount);
+        if (nextOffset != previousOffset && nextOffset > startOffset) {
+            listener.onProgress(nextOffset);
+        }
+    }
+
+    /** Returns whether {@code source} still precedes {@code next}. */
+    private static boolean raiseKey(Source source, @Nullable Source next) {
+        source.keyMicros = source.computeKeyMicros();
+        return next == null || compareKeys(source, next) < 0;
+    }
+
+    private static int compareKeys(Source left, Source right) {
+        return left.keyMicros != right.keyMicros
+                ? Long.compare(left.keyMicros, right.keyMicros)
+                : Long.compare(left.segment.segmentId(), right.segment.segmentId());
+    }
+
+    /** Returns false if the source's next event only takes an offset. */
+    private boolean passEvent(Source source) {
+        Event event = source.events.remove();
+        source.byteCount -= estimateBytes(event);
+        long offset = nextOffset++;
+        if (offset < startOffset || (source.spansPartitions && !containsKey(event.key()))) {
+            return false;
+        }
+        listener.onEvent(offset, event);
+        return true;
+    }
+
+    private boolean containsKey(byte @Nullable [] key) {
+        return range.contains(partition.getStream().config().routing().getRoutingBytes(key == null ? new byte[0] : key));
+    }
+
+    private void finishSource(Source source, List<SegmentInfo> successors) {
+        sourcesById.remove(source.segment.segmentId());
+        feed.addMergeUsage(0, -1);
+        
+        frontier.finishSegment(source.segment, successors).stream()
+                .filter(frontier::isReadable)
+                .forEach(successor -> addSource(successor, 0));
+    }
+
+    /** Pauses the segments that are far ahead, and asks for the watermarks of those that are behind. */
+    private void controlSources() {
+        long shareBytes = feed.getMergeShareBytes();
+        long neededMicros = endMicros == Long.MAX_VALUE ? maxReceivedMicros + 1 : endMicros;
+        long waitingCount = sourcesById.values().stream().filter(source -> !source.events.isEmpty()).count();
+        for (Source source : sourcesById.values()) {
+            if (source.successors != null) {
+                continue;
+            }
+            if (source.paused ? source.byteCount <= shareBytes / 4 : source.byteCount > shareBytes) {
+                source.paused = !source.paused;
+                if (source.paused) {
+                    feed.stopSegment(this, source.segment.segmentId());
+                } else {
+                    feed.startSegment(this, source.segment, source.receivedOffset);
+                }
+            }
+            boolean othersWait = waitingCount > (source.events.isEmpty() ? 0 : 1);
+            if ((othersWait || endMicros != Long.MAX_VALUE)
+                    && !source.watermarkRequested
+                    && source.receivedOffset >= source.watermarkOffset
+                    && Math.max(source.boundMicros, source.watermarkMicros) < neededMicros) {
+                requestWatermark(source, neededMicros);
+            }
+        }
+        if (waitingCount > 0) {
+            scheduleCreditCheck();
+        }
+    }
+
+    private void requestWatermark(Source source, long timeMicros) {
+        source.watermarkRequested = true;
+        CompletableFuture<SegmentTail> answer = source.activated || source.receivedOffset > 0
+                ? client.getWatermarks().raiseWatermark(partition.getStream().streamId(), source.segment, timeMicros)
+                : client.getWatermarks().raiseFirstWatermark(source.segment, timeMicros);
+        answer.whenComplete((tail, error) -> {
+            if (!source.equals(sourcesById.get(source.segment.segmentId()))) {
+                return;
+            }
+            if (error != null) {
+                onFailure(Failures.unwrapError(error), false);
+                return;
+            }
+            source.computeKeyMicros(); // Applies the previous answer.
+            source.activated = true;
+            source.watermarkRequested = !tail.successors().isEmpty(); // Its successors do not have this watermark.
+            if (tail.successors().isEmpty()) {
+                source.watermarkOffset = tail.endOffset();
+                source.watermarkMicros = timeMicros;
+            }
+            scheduleMerge();
+        });
+    }
+
+    /** The answers for all segments of a container share one merge. */
+    private void scheduleMerge() {
+        if (!mergeScheduled) {
+            mergeScheduled = true;
+            loop.execute(() -> {
+                mergeScheduled = false;
+                if (!sourcesById.isEmpty()) {
+                    mergeEvents();
+                }
+            });
+        }
+    }
+
+    /** The events that wait can hold the credit that the first source needs for its next ones. */
+    private void scheduleCreditCheck() {
+        if (creditCheckScheduled || !listener.getLeases().holdsCredit()) {
+            return;
+        }
+        creditCheckScheduled = true;
+        loop.schedule(CREDIT_CHECK_INTERVAL_NANOS, () -> {
+            creditCheckScheduled = false;
+            if (sourcesById.values().stream().allMatch(source -> source.events.isEmpty())) {
+                return;
+            }
+            if (!listener.hasBacklog()
+                    && (!feed.isReceiving(this, sourcesByKey.element().segment.segmentId())
+                            || loop.getNanos() - progressNanos > MAX_CREDIT_HOLD_NANOS)) {
+                listener.getLeases().returnCredit();
+            }
+            scheduleCreditCheck();
+        });
+    }
+
+    /** The events from {@link #endMicros} on have other offsets. */
+    private void startNextNumbering() {
+        stopSegments();
+        maxReceivedMicros = Long.MIN_VALUE;
+        Futures.handleOutcome(
+                loop,
+                partition.reopen().findRetainedTime(endMicros),
+                cut -> {
+                    if (!closed) {
+                        frontier = startSegments(cut);
+                        controlSources();
+                        listener.onProgress(nextOffset);
+                    }
+                },
+                error -> onFailure(error, true));
+    }
+
+    private void saveCut() {
+        savedOffset = nextOffset;
+        if (sourcesById.size() > 1) {
+            List<SegmentPosition> positions = frontier.getSegments().stream()
+                    .map(segment -> {
+                        Source source = sourcesById.get(segment.segmentId());
+                        return new SegmentPosition(segment, source == null ? 0 : source.receivedOffset - source.events.size());
+                    })
+                    .toList();
+            client.getRecentCuts().addCut(partition.getStream().streamId(), partition.getIndex(), new RankCut(numbering, nextOffset, positions));
+        }
+    }
+
+    private static long estimateBytes(Event event) {
+        long byteCount = EVENT_OVERHEAD_BYTES + getLength(event.key()) + getLength(event.value());
+        for (int index = 0; index < event.headers().size(); index++) {
+            Header header = event.headers().get(index);
+            byteCount += HEADER_OVERHEAD_BYTES + header.name().length() + getLength(header.value());
+        }
+        return byteCount;
+    }
+
+    private static long getLength(byte @Nullable [] bytes) {
+        return bytes == null ? 0 : bytes.length;
+    }
+
+    private static TierstreamException createOrderError(Source source, Event event) {
+        return new TierstreamException(
+                ErrorCode.DATA_CORRUPT,
+                "segmentId=%d continued at offset=%d with appendTimeMicros=%d, expected offset=%d and at least %d"
+                        .formatted(event.segmentId(), event.offset(), event.appendTimeMicros(), source.receivedOffset - 1, source.boundMicros));
+    }
+}

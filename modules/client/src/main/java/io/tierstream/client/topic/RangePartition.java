@@ -1,0 +1,261 @@
+package io.tierstream.client.topic;
+
+import java.util.concurrent.CompletableFuture;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.client.cluster.StreamStarts;
+import java.util.concurrent.TimeUnit;
+import io.tierstream.protocol.model.Topic;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import io.tierstream.client.topic.TimeRank.Member;
+import io.tierstream.protocol.model.Topic.Numbering;
+
+/**
+ * Finds positions in one partition of an ordered or hashed stream. An object serves one request, since it keeps the tails that it has
+ * seen. Confined to its cluster client's loop.
+ */
+public final class RangePartition {
+    /** A reader skips this many events faster than another step of a search narrows them down. */
+    private static final long MAX_SKIPPED_EVENT_COUNT = 2000;
+
+    /** Within this time, following the lineage costs less than looking up a mark. */
+    private static final long MAX_WALKED_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+    private final TopicClient client;
+    private final Layout latest;
+    private final int index;
+    private final LineageCounter counter;
+    private Topic topic;
+    private @Nullable CompletableFuture<Layout> start;
+    private @Nullable CompletableFuture<TimeRank> tails;
+
+    /** {@code latest} may be stale. */
+    public RangePartition(TopicClient client, Layout latest, int index) {
+        this.client = client;
+        this.latest = latest;
+        this.index = index;
+        this.topic = latest.stream().getTopic();
+        this.counter = new LineageCounter(client, latest.stream(), index);
+    }
+
+    /** Returns another object for the same partition, which has seen no tail. */
+    public RangePartition reopen() {
+        return new RangePartition(client, latest, index);
+    }
+
+    TopicClient getClient() {
+        return client;
+    }
+
+    public StreamInfo getStream() {
+        return latest.stream();
+    }
+
+    public int getIndex() {
+        return index;
+    }
+
+    public KeyRange getRange() {
+        return topic.getRange(index);
+    }
+
+    /** Returns the offset after as many events as are committed. All earlier offsets exist, but their order may not be final yet. */
+    public CompletableFuture<Long> countEvents() {
+        return findTails().thenApply(TimeRank::getMinOffset);
+    }
+
+    /** Returns a position after every event that was acknowledged before this call, and before every one that is appended after it. */
+    public CompletableFuture<RankCut> findEnd() {
+        return findEndRank().thenCompose(this::readCut);
+    }
+
+    /** Returns whether the first offset is 0, so that {@link #findStart} is not needed for it. */
+public boolean isStartingAtZero() {
+return latest.startTimeMicros() == Long.MIN_VALUE && topic.getLastNumbering().originOffset() == 0;
+}
+
+/** Returns the position at which new readers begin. */
+    public CompletableFuture<RankCut> findStart() {
+        return findTime(Long.MIN_VALUE);
+    }
+
+    /** Returns the position of the first event from {@code timeMicros} on that new readers get, or else the end. */
+    public CompletableFuture<RankCut> findTime(long timeMicros) {
+        return fetchStart().thenCompose(first -> findRetainedTime(Math.max(timeMicros, first.startTimeMicros())));
+}
+
+/** Like {@link #findTime}, for a reader that may still read the events before the start time until they expire. */
+CompletableFuture<RankCut> findRetainedTime(long timeMicros) {
+return fetchStart().thenCompose(first -> findTails().thenCompose(end -> { long fromMicros = Math.max(timeMicros, first.expiryTimeMicros());
+            return fromMicros >= getEndMicros(end)
+                    ? findEnd()
+                    : findRank(topic.findNumberingAt(fromMicros), fromMicros, null).thenCompose(this::readCut);
+        }));
+    }
+
+    /**
+     * Returns a position shortly before {@code offset}, or nothing if that is out of range. For an offset that a restore or a change of
+     * the partitions has replaced, it returns the first position that its consumer may not have read, which has a greater offset.
+     *
+     * @param checkStart whether an expired offset must be detected here, which can need the object store. Otherwise its reader fails.
+     */
+    public CompletableFuture<Optional<RankCut>> findOffset(long offset, boolean checkStart) {
+        if (offset < 0) {
+            return completedFuture(Optional.empty());
+        }
+        if (checkStart || !topic.getLastNumbering().equals(topic.findNumberingOf(offset))) {
+            return searchOffset(offset);
+        }
+        RankCut recent = client.getRecentCuts().findCut(getStream().streamId(), index, offset);
+        if (recent != null) {
+            return completedFuture(Optional.of(recent));
+        }
+        return findTails().thenCompose(end -> {
+            RankCut direct = findInOnlySegment(end, offset);
+            return direct == null ? searchOffset(offset) : completedFuture(Optional.of(direct));
+        });
+    }
+
+    /** Returns the segments from which every retained event is reached. Afterwards {@link #topic} has no expired numbering. */
+    CompletableFuture<Layout> fetchStart() {
+        if (start == null) {
+            start = client.getCluster()
+                    .fetchLayout(getStream(), true)
+                    .thenCompose(first -> topic.numberings().size() == 1
+                            ? completedFuture(first)
+                            : counter.findLatestOrigin(first.segments()).thenApply(originOffset -> {
+                                topic = topic.withoutExpiredNumberings(originOffset, first.expiryTimeMicros());
+                                return first;
+                            }));
+        }
+        return start;
+    }
+
+    /** Returns the partition's active segments with their tails. */
+    CompletableFuture<TimeRank> findTails() {
+        if (tails == null) {
+            tails = counter.findRank(topic.getLastNumbering(), Long.MAX_VALUE, latest.segments());
+        }
+        return tails;
+    }
+
+    private CompletableFuture<TimeRank> findEndRank() {
+        return findTails().thenCompose(end -> counter.findRank(topic.getLastNumbering(), getEndMicros(end), getSegments(end)));
+    }
+
+    /** A successor's last append time starts at its parents', so the active segments bound all events. */
+    private static long getEndMicros(TimeRank tails) {
+        return tails.members().stream().mapToLong(member -> member.link().tail().lastAppendTimeMicros()).max().orElseThrow() + 1;
+    }
+
+    private static List<SegmentInfo> getSegments(TimeRank rank) {
+        return rank.members().stream().map(member -> member.link().segment()).toList();
+    }
+
+    private CompletableFuture<Optional<RankCut>> searchOffset(long offset) {
+        return fetchStart().thenCompose(first -> {
+            Numbering numbering = topic.findNumberingOf(offset);
+            if (numbering == null) {
+                return findStart().thenApply(Optional::of);
+            }
+            long endMicros = topic.getEndMicros(numbering);
+            if (endMicros == Long.MAX_VALUE) {
+                return findEndRank()
+                        .thenCompose(end -> offset > end.getMaxOffset() ? completedFuture(Optional.empty()) : searchFromStart(first, offset, end));
+            }
+            if (endMicros == numbering.fromMicros()) {
+return findRetainedTime(endMicros).thenApply(Optional::of);
+}
+return findRank(numbering, endMicros, null) .thenCompose(end -> readCut(end).thenCompose(cut -> offset >= cut.offset()
+                            ? findRetainedTime(endMicros).thenApply(Optional::of)
+                            : searchFromStart(first, offset, end)));
+        });
+    }
+
+    private CompletableFuture<Optional<RankCut>> searchFromStart(Layout first, long offset, TimeRank high) {
+        long fromMicros = Math.max(high.numbering().fromMicros(), first.expiryTimeMicros());
+        return (offset >= high.getMaxOffset() || fromMicros >= high.timeMicros()
+                        ? completedFuture(high)
+                        : findRank(high.numbering(), fromMicros, null).thenCompose(low -> narrowRank(offset, low, high, true)))
+                .thenCompose(low -> {
+                    RankCut direct = offset < low.getMaxOffset() ? null : findInOnlySegment(low, offset);
+                    return direct == null ? readCut(low) : completedFuture(direct);
+                })
+                .thenApply(cut -> Optional.of(cut).filter(found -> found.offset() <= offset));
+    }
+
+    /** Searches over time for a rank shortly before {@code offset}. Interpolation and bisection alternate, since loads are uneven. */
+    private CompletableFuture<TimeRank> narrowRank(long offset, TimeRank low, TimeRank high, boolean interpolate) {
+        long lowMicros = Math.min(low.estimateNextMicros(), high.timeMicros() - 1);
+        long uncertainty = Math.max(low.getMaxOffset() - low.getMinOffset(), high.getMaxOffset() - high.getMinOffset());
+        if (offset - low.getMaxOffset() <= uncertainty + MAX_SKIPPED_EVENT_COUNT
+                || high.timeMicros() - low.timeMicros() <= 1
+                || findInOnlySegment(low, offset) != null) {
+            return completedFuture(low);
+        }
+        double fraction = interpolate
+                ? (double) (offset - low.getMaxOffset() - (uncertainty + MAX_SKIPPED_EVENT_COUNT) / 2) / (high.getMaxOffset() - low.getMaxOffset())
+                : 0.5;
+        long timeMicros = Math.max(lowMicros + (long) (fraction * (high.timeMicros() - lowMicros)), low.timeMicros() + 1);
+        return findRank(low.numbering(), timeMicros, low)
+                .thenCompose(rank -> rank.getMaxOffset() <= offset
+                        ? narrowRank(offset, rank, high, !interpolate)
+                        : narrowRank(offset, low, rank, !interpolate));
+    }
+
+    /** While a partition has one segment, its order is that of the segment. */
+    private static @Nullable RankCut findInOnlySegment(TimeRank rank, long offset) {
+        Member member = rank.members().get(0);
+        long segmentOffset = offset - rank.baseOffset();
+        return rank.members().size() == 1 && segmentOffset >= 0 && segmentOffset <= member.link().tail().endOffset()
+                ? new RankCut(rank.numbering(), offset, List.of(new SegmentPosition(member.link().segment(), segmentOffset)))
+                : null;
+    }
+
+    /** {@code earlier}, if it is not null, is the rank of an earlier time. */
+    private CompletableFuture<TimeRank> findRank(Numbering numbering, long timeMicros, @Nullable TimeRank earlier) {
+        long boundedMicros = Math.max(timeMicros, 1); // An unused segment has the append time 0.
+        return (earlier != null && boundedMicros - earlier.timeMicros() < MAX_WALKED_MICROS
+                        ? completedFuture(getSegments(earlier))
+                        : findSegments(numbering, boundedMicros))
+                .thenCompose(segments -> counter.findRank(numbering, boundedMicros, segments));
+    }
+
+    /** Returns segments from which the events from {@code timeMicros} on are reached. */
+    private CompletableFuture<List<SegmentInfo>> findSegments(Numbering numbering, long timeMicros) {
+        return findTails().thenCompose(end -> fetchStart().thenCompose(first -> {
+            CompletableFuture<List<SegmentInfo>> candidates = end.members().stream().allMatch(member -> hasStartedBefore(member.link().tail(), timeMicros))
+                    ? completedFuture(getSegments(end))
+                    : StreamStarts.seekTime(client.getCluster(), first, timeMicros == 1 ? Long.MIN_VALUE : timeMicros).thenApply(Layout::segments);
+            return candidates.thenCompose(segments -> counter.findLatestOrigin(segments)
+                    .thenApply(originOffset -> originOffset > numbering.originOffset() ? first.segments() : segments));
+        }));
+    }
+
+    /** Returns true only if all events of the segment's ancestors precede {@code timeMicros}. */
+    private static boolean hasStartedBefore(SegmentTail tail, long timeMicros) {
+        long firstMicros = tail.usage().firstAppendTimeMicros();
+        return tail.lastAppendTimeMicros() < timeMicros || (tail.endOffset() > 0 && firstMicros > 0 && firstMicros < timeMicros);
+    }
+
+    /** Reads one event of each segment whose position the metadata does not show. */
+    private CompletableFuture<RankCut> readCut(TimeRank rank) {
+        List<SegmentPosition> inexact = rank.members().stream().filter(member -> !member.isExact()).map(Member::getMinPosition).toList();
+        return client.readTimeOffsets(inexact, rank.timeMicros()).thenApply(offsets -> {
+            List<SegmentPosition> positions = rank.members().stream()
+                    .map(Member::getMinPosition)
+                    .map(position -> new SegmentPosition(position.segment(), offsets.getOrDefault(position.getSegmentId(), position.offset())))
+                    .toList();
+            var cut = new RankCut(rank.numbering(), rank.baseOffset() + positions.stream().mapToLong(SegmentPosition::offset).sum(), positions);
+            client.getRecentCuts().addCut(getStream().streamId(), index, cut);
+            return cut;
+        });
+    }
+}

@@ -1,0 +1,95 @@
+package io.tierstream.client.topic;
+
+import java.util.concurrent.CompletableFuture;
+import io.tierstream.client.Event;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.tierstream.protocol.model.TierstreamException;
+/**
+ * Finds a partition's first event whose timestamp is at least a given time. The timestamp is the event time, or else the append time.
+ * Confined to its cluster client's loop.
+ */
+public final class TimestampScan implements PartitionListener {
+    private static final long MERGE_BUDGET_BYTES = 32 << 20;
+
+    private final long minMicros;
+    private final long endOffset;
+    private final EventLeases leases = new EventLeases();
+    private final CompletableFuture<Optional<Match>> result;
+    private @Nullable Match match;
+    private int eventCount;
+
+    public record Match(long offset, Event event) {}
+
+    private TimestampScan(long minMicros, long endOffset, CompletableFuture<Optional<Match>> result) {
+        this.minMicros = minMicros;
+        this.endOffset = endOffset;
+        this.result = result;
+    }
+
+    /** Searches the events that were acknowledged before this call. Completing the result stops the search. */
+    public static CompletableFuture<Optional<Match>> findEvent(RangePartition partition, long minMicros) {
+        var result = new CompletableFuture<Optional<Match>>();
+        var fromMicros = new CompletableFuture<Long>();
+        result.whenComplete((found, error) -> fromMicros.cancel(false));
+        partition.fetchStart()
+                .thenCombine(partition.findTails(), (start, tails) -> {
+                    EventTimeSeek.findAppendTime(partition, start, tails, minMicros, fromMicros);
+                    return fromMicros;
+                })
+                .thenCompose(seek -> seek.thenCompose(partition::findTime))
+                .thenCompose(cut -> partition.findEnd().thenAccept(end -> new TimestampScan(minMicros, end.offset(), result).startScan(partition, cut)))
+                .whenComplete((ignored, error) -> {
+                    if (error != null) {
+                        result.completeExceptionally(error);
+                    }
+                });
+        return result;
+    }
+
+    private void startScan(RangePartition partition, RankCut cut) {
+        onProgress(cut.offset());
+        if (result.isDone()) {
+            return;
+        }
+        TopicClient client = partition.getClient();
+        var feed = new SegmentFeed(client.getCluster(), index -> client.createWorkers(), byteCount -> {}, MERGE_BUDGET_BYTES);
+        var merger = new PartitionMerger(partition, cut, cut.offset(), feed, this);
+        result.whenComplete((found, error) -> {
+            merger.close();
+            feed.closeIdleReaders();
+        });
+    }
+
+    @Override
+    public EventLeases getLeases() {
+        return leases;
+    }
+
+    @Override
+    public void onEvent(long offset, Event event) {
+        eventCount++;
+        if (match == null && event.getTimestampMicros() >= minMicros) {
+            match = new Match(offset, event);
+        }
+    }
+
+    @Override
+    public void onProgress(long nextOffset) {
+        leases.releaseEvents(eventCount);
+        eventCount = 0;
+        if (match != null || nextOffset >= endOffset) {
+            result.complete(Optional.ofNullable(match));
+        }
+    }
+
+    @Override
+    public boolean hasBacklog() {
+        return false;
+    }
+
+    @Override
+    public void onFailure(TierstreamException error, boolean attributed) {
+        result.completeExceptionally(error);
+    }
+}

@@ -1,0 +1,104 @@
+package io.tierstream.kafka.fetch;
+
+import io.tierstream.kafka.backend.Backend;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.Errors;
+import java.util.function.Function;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import java.util.Optional;
+import io.tierstream.client.topic.PartitionListener;
+import io.tierstream.client.topic.PartitionMerger;
+import io.tierstream.client.topic.RangePartition;
+import io.tierstream.client.topic.RankCut;
+import java.io.Reader;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import io.tierstream.client.topic.SegmentFeed;
+import io.tierstream.protocol.model.StreamInfo;
+import java.util.function.Supplier;
+import io.tierstream.client.topic.TimestampScan;
+/** A partition of an ordered or hashed stream: a key range, whose offsets are the ranks of its events. */
+final class RangeLog implements PartitionLog {
+    private final Backend backend;
+    private final RangeSearches shared;
+    private final Layout layout;
+    private final RangePartition partition;
+    private final SearchQueue searches;
+
+    RangeLog(Backend backend, Layout layout, int partition, SearchQueue searches) {
+        this.backend = backend;
+        this.shared = RangeSearches.of(backend);
+        this.layout = layout;
+        this.partition = new RangePartition(shared.getClient(), layout, partition);
+        this.searches = searches;
+    }
+
+    @Override
+    public CompletableFuture<Long> findStartOffset() {
+        if (partition.isStartingAtZero()) {
+            return partition.countEvents().thenApply(_ -> 0L);
+        }
+        return runSearch(
+                        ListOffsetsRequest.EARLIEST_TIMESTAMP,
+                        () -> partition.findStart().thenApply(cut -> Optional.of(new Match(cut.offset(), RecordBatch.NO_TIMESTAMP))),
+                        Function.identity())
+                .thenApply(match -> match.orElseThrow().offset());
+    }
+
+    @Override
+    public CompletableFuture<Long> findEndOffset() {
+        return partition.findEnd().thenApply(RankCut::offset);
+    }
+
+    @Override
+    public CompletableFuture<Optional<Match>> findRecord(long timestamp) {
+        return runSearch(
+                timestamp,
+                () -> TimestampScan.findEvent(partition, timestamp * 1000),
+                match -> new Match(match.offset(), FetchedBatch.getTimestamp(match.event())));
+    }
+
+    @Override
+    public CompletableFuture<Optional<Location>> locateOffset(long offset, boolean checkStart) {
+        return partition.countEvents()
+                .thenCompose(endOffset -> partition.findOffset(offset, checkStart)
+                        .thenApply(found -> found.map(cut -> new Location(endOffset, (feed, listener) -> startReader(cut, offset, feed, listener)))));
+    }
+
+    private <T> CompletableFuture<Optional<Match>> runSearch(
+            long timestamp, Supplier<CompletableFuture<Optional<T>>> starter, Function<T, Match> converter) {
+        var key = new SearchPositions.Key(layout.stream().streamId(), partition.getIndex(), timestamp);
+        return searches.submitSearch(() -> shared.awaitSearch(key, layout.stream().getTopic(), searches.getRemainingNanos(), () -> {
+            CompletableFuture<Optional<T>> search = starter.get();
+            CompletableFuture<Optional<Match>> result = search.thenApply(found -> found.map(converter));
+            var _ = result.whenComplete((_, _) -> search.cancel(false));
+            return result;
+        }));
+    }
+
+    private Reader startReader(RankCut cut, long offset, SegmentFeed feed, PartitionListener listener) {
+        var merger = new PartitionMerger(partition, cut, offset, feed, listener);
+        if (cut.offset() > offset) {
+            listener.onProgress(cut.offset());
+        }
+        return new MergeReader(backend, layout.stream(), partition.getIndex(), merger);
+    }
+
+    private record MergeReader(Backend backend, StreamInfo stream, int index, PartitionMerger merger) implements Reader {
+        @Override
+        public CompletableFuture<Long> fetchEndOffset() {
+            return backend.getLayouts().getLayout(stream.name()).thenCompose(latest -> {
+                if (latest.stream().streamId() != stream.streamId()
+                        || !latest.stream().getTopic().numberings().equals(stream.getTopic().numberings())) {
+                    throw Errors.NOT_LEADER_OR_FOLLOWER.exception("the partitions of topic='%s' have changed".formatted(stream.name()));
+                }
+                return new RangePartition(RangeSearches.of(backend).getClient(), latest, index).countEvents();
+            });
+        }
+
+        @Override
+        public void close() {
+            merger.close();
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.tierstream.kafka.fetch;
+
+import io.tierstream.kafka.backend.Backend;
+import java.util.concurrent.CompletableFuture;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.concurrent.TimeUnit;
+import io.tierstream.protocol.runtime.Timer;
+import io.tierstream.protocol.model.Topic;
+import io.tierstream.client.topic.TopicClient;
+import io.tierstream.kafka.fetch.PartitionLog.Match;
+
+/**
+ * A backend's client for {@link RangeLog}, and the searches that have outlasted their requests. They continue for a while, so that a
+ * retry gets their result. Confined to its event loop.
+ */
+final class RangeSearches implements Backend.Component {
+    private static final int MAX_UNCLAIMED_COUNT = 64;
+    private static final long UNCLAIMED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private final EventLoop loop;
+    private final TopicClient client;
+    private final Map<Key, Unclaimed> unclaimedSearches = new HashMap<>();
+
+    private record Key(SearchPositions.Key search, Topic.Numbering numbering) {}
+
+    private record Unclaimed(CompletableFuture<Optional<Match>> result, Timer timer) {}
+
+    private RangeSearches(Backend backend) {
+        this.loop = backend.getCluster().getLoop();
+        this.client = new TopicClient(backend.getCluster(), backend.getPartitions(), backend.getLoop()::openReadShare);
+    }
+
+    static RangeSearches of(Backend backend) {
+        return backend.getComponent(RangeSearches.class, RangeSearches::new);
+    }
+
+    TopicClient getClient() {
+        return client;
+    }
+
+    /** Continues or starts a search, which stops when its future is cancelled. Fails with {@code TIMEOUT} after {@code timeoutNanos}. */
+    CompletableFuture<Optional<Match>> awaitSearch(
+            SearchPositions.Key searchKey, Topic topic, long timeoutNanos, Supplier<CompletableFuture<Optional<Match>>> starter) {
+        var key = new Key(searchKey, topic.getLastNumbering());
+        Unclaimed earlier = unclaimedSearches.remove(key);
+        if (earlier != null) {
+            earlier.timer.cancel();
+        }
+        CompletableFuture<Optional<Match>> search = earlier == null ? starter.get() : earlier.result;
+        CompletableFuture<Optional<Match>> result = search.copy();
+        Timer timer = loop.schedule(timeoutNanos, () -> {
+            result.completeExceptionally(new TierstreamException(
+                    ErrorCode.TIMEOUT,
+                    "the search for timestamp=%d did not end within %s".formatted(searchKey.minTimestamp(), Backend.REQUEST_TIMEOUT)));
+            keepSearch(key, search);
+        });
+        return result.whenComplete((_, _) -> timer.cancel());
+    }
+
+    private void keepSearch(Key key, CompletableFuture<Optional<Match>> search) {
+        if (unclaimedSearches.size() >= MAX_UNCLAIMED_COUNT || unclaimedSearches.containsKey(key)) {
+            search.cancel(false);
+            return;
+        }
+        unclaimedSearches.put(key, new Unclaimed(search, loop.schedule(UNCLAIMED_TIMEOUT_NANOS, () -> {
+            unclaimedSearches.remove(key);
+            search.cancel(false);
+        })));
+    }
+}

@@ -1,0 +1,149 @@
+package io.tierstream.protocol.model;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+/**
+ * How Kafka clients see a stream. Each partition of an ordered or hashed stream is a range of routing bytes. Its events are those of
+ * the segments that overlap the range, sorted by append time, segment id and offset, and an event's Kafka offset is its rank in that
+ * order plus an origin. Events of other ranges in those segments have a rank too, and leave gaps.
+ *
+ * @param boundaries ascending; the starts of all partitions but the first. Empty for a partitioned stream.
+ * @param numberings at least one, in ascending order of both components. The first is from {@link Long#MIN_VALUE}.
+ * @param settings those that only Kafka clients set and read, sorted by name
+ */
+public record Topic(List<Bytes> boundaries, List<Numbering> numberings, List<Setting> settings) {
+    public static final int MAX_PARTITION_COUNT = 1024;
+
+    /** Every container of the stream stores the boundaries in each checkpoint. */
+    public static final int MAX_BOUNDARY_BYTES = 32 << 10;
+
+    /** The distance between origins. A numbering has the half on each side, since earlier segments are counted backwards. */
+    private static final long ORIGIN_INTERVAL = 1L << 48;
+
+    private static final int ORIGINS_PER_GENERATION = 16;
+
+    /** That of a stream from before format version 4, whose earlier segments have no {@link TopicCounts}. */
+    public static final Topic LEGACY =
+            new Topic(List.of(), List.of(new Numbering(ORIGIN_INTERVAL, Long.MIN_VALUE)), List.of());
+
+    /**
+     * The offsets of the events from an append time until that of the next numbering. A change that would give an offset to another
+     * event starts a new numbering.
+     *
+     * @param originOffset also identifies the numbering
+     */
+    public record Numbering(long originOffset, long fromMicros) {}
+
+    /** In a change, a null {@code value} removes the setting. */
+    public record Setting(String name, @Nullable String value) {}
+
+    /** Returns the topic of a new stream, whose offsets start at 0. */
+    public static Topic create(List<Bytes> boundaries) {
+        return new Topic(boundaries, List.of(new Numbering(0, Long.MIN_VALUE)), List.of());
+    }
+
+    public int getPartitionCount() {
+        return boundaries.size() + 1;
+    }
+
+    public KeyRange getRange(int partition) {
+        return new KeyRange(
+                partition == 0 ? Bytes.EMPTY : boundaries.get(partition - 1),
+                partition == boundaries.size() ? null : boundaries.get(partition));
+    }
+
+    public int findPartition(Bytes routingBytes) {
+        int index = Collections.binarySearch(boundaries, routingBytes);
+        return index >= 0 ? index + 1 : -index - 1;
+    }
+
+    public boolean hasBoundary(Bytes routingBytes) {
+        return Collections.binarySearch(boundaries, routingBytes) >= 0;
+    }
+
+    public Numbering getLastNumbering() {
+        return numberings.get(numberings.size() - 1);
+    }
+
+    /** Returns the numbering of the events with {@code appendTimeMicros}. */
+    public Numbering findNumberingAt(long appendTimeMicros) {
+        int index = numberings.size() - 1;
+        while (numberings.get(index).fromMicros > appendTimeMicros) {
+            index--;
+        }
+        return numberings.get(index);
+    }
+
+    /** Returns the numbering that can have assigned {@code offset}, or null if an earlier one has, which is no longer known. */
+    public @Nullable Numbering findNumberingOf(long offset) {
+        long originIndex = Math.floorDiv(offset - ORIGIN_INTERVAL / 2, ORIGIN_INTERVAL) + 1;
+        return originIndex > getLastNumbering().originOffset / ORIGIN_INTERVAL
+                ? getLastNumbering()
+                : numberings.stream()
+                        .filter(numbering -> numbering.originOffset / ORIGIN_INTERVAL == originIndex)
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    /** Returns the append time from which {@code numbering} has been replaced, or {@link Long#MAX_VALUE}. */
+    public long getEndMicros(Numbering numbering) {
+        return numberings.stream().filter(next -> next.originOffset > numbering.originOffset).mapToLong(Numbering::fromMicros).findFirst().orElse(Long.MAX_VALUE);
+    }
+
+    /** Returns this topic with other partitions, in which all events have new offsets. */
+    public Topic withBoundaries(List<Bytes> newBoundaries) {
+        if (newBoundaries.equals(boundaries)) {
+            return this;
+        }
+        long originOffset = getLastNumbering().originOffset + ORIGIN_INTERVAL;
+        if (originOffset / ORIGIN_INTERVAL % ORIGINS_PER_GENERATION == 0) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "the partitions of a topic can be changed at most %d times".formatted(ORIGINS_PER_GENERATION - 1));
+        }
+        return new Topic(newBoundaries, List.of(new Numbering(originOffset, Long.MIN_VALUE)), settings);
+    }
+
+    /**
+     * Returns this topic after the restore of {@code generation}, which can have lost events from {@code lossMicros} on. Clusters that
+     * restore copies of one bucket have the same generation, so the origin depends on {@code clusterId}. A repeat keeps the origin.
+     *
+     * @param oldestOriginOffset the least {@link TopicCounts#getOrigin} in the restored frontier. Later numberings have counted backwards
+     *     through segments that may be lost, so they are replaced entirely.
+     */
+    public Topic withRestore(long generation, String clusterId, long lossMicros, long oldestOriginOffset) {
+        long originOffset = Math.multiplyExact(generation, ORIGINS_PER_GENERATION * ORIGIN_INTERVAL)
+                + (clusterId.hashCode() & 0xFFFF) * PartitionState.SKIP_UNIT;
+        long fromMicros = numberings.stream()
+                .filter(numbering -> numbering.originOffset > oldestOriginOffset || numbering.originOffset == originOffset)
+                .mapToLong(Numbering::fromMicros)
+                .reduce(lossMicros, Math::min);
+        Stream<Numbering> earlier = numberings.stream()
+                .filter(numbering -> numbering.originOffset < originOffset)
+                .map(numbering -> new Numbering(numbering.originOffset, Math.min(numbering.fromMicros, fromMicros)));
+        return new Topic(
+                boundaries, Stream.concat(earlier, Stream.of(new Numbering(originOffset, fromMicros))).toList(), settings);
+    }
+
+    /** Drops the numberings before that of {@code minOriginOffset}, and those that end by {@code expiryMicros}. */
+public Topic withoutExpiredNumberings(long minOriginOffset, long expiryMicros) {
+List<Numbering> kept = new ArrayList<>(numberings);
+kept.removeIf(numbering -> numbering.originOffset < minOriginOffset || getEndMicros(numbering) <= expiryMicros);
+kept.set(0, new Numbering(kept.get(0).originOffset, Long.MIN_VALUE));
+return new Topic(boundaries, kept, settings);
+}
+
+public Topic withSettings(List<Setting> changes) {
+        Map<String, Setting> settingsByName = new TreeMap<>();
+        Stream.concat(settings.stream(), changes.stream()).forEach(setting -> settingsByName.put(setting.name, setting));
+        return new Topic(
+                boundaries,
+                numberings,
+                settingsByName.values().stream().filter(setting -> setting.value != null).toList());
+    }
+}

@@ -1,0 +1,100 @@
+package io.tierstream.protocol.model;
+
+import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.stream.LongStream;
+/**
+ * What a user sets of a stream's {@link Topic}. Without boundaries and a count, an existing stream keeps its partitions. A new one then has
+ * those of its split keys, or if it has none, 12 with hashed routing and one with ordered routing.
+ *
+ * @param boundaryKeys the keys at which the partitions of an ordered stream start, other than the first
+ * @param partitionCount the number of equal partitions of a hashed stream, or 0
+ */
+public record TopicOptions(List<Bytes> boundaryKeys, int partitionCount, List<Topic.Setting> settings) {
+    public static final TopicOptions DEFAULT = new TopicOptions(List.of(), 0, List.of());
+
+    private static final int DEFAULT_HASHED_PARTITION_COUNT = 12;
+    private static final int MAX_SETTING_COUNT = 64;
+    private static final int MAX_SETTING_LENGTH = 256;
+
+    public static TopicOptions ofBoundaries(List<Bytes> boundaryKeys) {
+        return new TopicOptions(List.copyOf(boundaryKeys), 0, List.of());
+    }
+
+    public static TopicOptions ofPartitionCount(int partitionCount) {
+        return new TopicOptions(List.of(), partitionCount, List.of());
+    }
+
+    public boolean hasPartitions() {
+        return partitionCount != 0 || !boundaryKeys.isEmpty();
+    }
+
+    /** Returns the topic of a new stream whose segments start at the ascending {@code splitBoundaries}. */
+    public Topic createTopic(Routing routing, List<Bytes> splitBoundaries) {
+        List<Bytes> boundaries;
+        if (hasPartitions()) {
+            boundaries = computeBoundaries(routing);
+        } else if (routing == Routing.HASHED && splitBoundaries.isEmpty()) {
+            boundaries = ofPartitionCount(DEFAULT_HASHED_PARTITION_COUNT).computeBoundaries(routing);
+        } else {
+            boundaries = selectBoundaries(splitBoundaries);
+        }
+        return applySettings(Topic.create(boundaries));
+    }
+
+    /** Returns the topic of an existing stream after this change. */
+    public Topic changeTopic(Routing routing, Topic topic) {
+        return applySettings(hasPartitions() ? topic.withBoundaries(computeBoundaries(routing)) : topic);
+    }
+
+    /** Returns the ascending routing bytes at which the partitions start, or throws {@code INVALID_ARGUMENT}. */
+    public List<Bytes> computeBoundaries(Routing routing) {
+        if (!boundaryKeys.isEmpty() && routing != Routing.ORDERED) {
+            throw createError("topic boundaries need routing=ORDERED, not %s".formatted(routing));
+        }
+        if (partitionCount != 0 && routing != Routing.HASHED && !(partitionCount == 1 && routing == Routing.ORDERED && boundaryKeys.isEmpty())) {
+            throw createError("topic partitions=%d needs routing=HASHED, not %s".formatted(partitionCount, routing));
+        }
+        List<Bytes> keys = boundaryKeys.stream().sorted().distinct().toList();
+        int count = partitionCount == 0 ? keys.size() + 1 : partitionCount;
+        Limits.checkRange("the topic's partition count", count, 1, Topic.MAX_PARTITION_COUNT);
+        keys.forEach(key -> Limits.checkRange("the length of a topic boundary", key.getLength(), 1, Limits.MAX_KEY_BYTES));
+        Limits.checkRange("the total length of the topic boundaries", countBytes(keys), 0, Topic.MAX_BOUNDARY_BYTES);
+        return partitionCount == 0
+                ? keys
+                : LongStream.range(1, count)
+                        .mapToObj(index -> Bytes.wrap(ByteBuffer.allocate(Integer.BYTES)
+                                .putInt((int) ((index << Integer.SIZE) / count))
+                                .array()))
+                        .toList();
+    }
+
+    private Topic applySettings(Topic topic) {
+        settings.forEach(setting -> Limits.checkRange(
+                "the length of a topic setting",
+                setting.name().length() + String.valueOf(setting.value()).length(),
+                1,
+                MAX_SETTING_LENGTH));
+        Topic changed = topic.withSettings(settings);
+        Limits.checkRange("the count of topic settings", changed.settings().size(), 0, MAX_SETTING_COUNT);
+        return changed;
+    }
+
+    /** A stream can have more split keys than a topic has partitions. Every second one is then dropped, until they fit. */
+    private static List<Bytes> selectBoundaries(List<Bytes> boundaries) {
+        return boundaries.size() < Topic.MAX_PARTITION_COUNT && countBytes(boundaries) <= Topic.MAX_BOUNDARY_BYTES
+                ? boundaries
+                : selectBoundaries(IntStream.range(0, boundaries.size() / 2)
+                        .mapToObj(index -> boundaries.get(2 * index + 1))
+                        .toList());
+    }
+
+    private static long countBytes(List<Bytes> boundaries) {
+        return boundaries.stream().mapToLong(Bytes::getLength).sum();
+    }
+
+    private static TierstreamException createError(String message) {
+        return new TierstreamException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+}
