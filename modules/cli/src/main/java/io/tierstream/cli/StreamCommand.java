@@ -1,6 +1,5 @@
 package io.tierstream.cli;
 
-import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.cli.output.Output;
 import io.tierstream.client.Admin;
 import io.tierstream.client.StreamDescription;
@@ -11,6 +10,7 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.text.JsonReports;
 import io.tierstream.text.TimeArgument;
 import io.tierstream.text.TimeParser;
@@ -69,7 +69,8 @@ final class StreamCommand {
             @Mixin ConnectionOptions connection) {
         StreamConfig config = settings.createConfig(routing, partitionCount);
         TopicOptions topic = settings.createTopicOptions();
-printLayout("Created", connection.callAdmin(admin -> admin.createStream(name, config, getKeys(splitKeys), topic)));
+        printLayout(
+                "Created", connection.callAdmin(admin -> admin.createStream(name, config, getKeys(splitKeys), topic)));
     }
 
     @Command(
@@ -115,7 +116,7 @@ printLayout("Created", connection.callAdmin(admin -> admin.createStream(name, co
             @Mixin ConnectionOptions connection) {
         StreamUpdate update = settings.createUpdate();
         TopicOptions topic = settings.createTopicOptions();
-if (update.equals(new StreamUpdate(null, null, null)) && !topic.hasPartitions()) {
+        if (update.equals(new StreamUpdate(null, null, null)) && !topic.hasPartitions()) {
             throw Converters.createUsageError(
                     "pass at least one of --segment-target, --retention, --retention-size, --priority, --quota, --column, --storage, --topic-boundary and --topic-partitions");
         }

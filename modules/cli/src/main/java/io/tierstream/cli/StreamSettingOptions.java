@@ -1,17 +1,17 @@
 package io.tierstream.cli;
 
-import io.tierstream.protocol.model.Bytes;
-import io.tierstream.protocol.model.Topic;
-import io.tierstream.protocol.model.TopicOptions;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tierstream.client.StreamUpdate;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.Topic;
+import io.tierstream.protocol.model.TopicOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,20 +75,31 @@ final class StreamSettingOptions {
     @Nullable
     Storage storage;
 
-    @Option(names = "--topic-boundary", paramLabel = "KEY", description = "Start a Kafka partition of an ordered stream at KEY. Initially those of --split-at. A change gives all events new offsets. Repeatable.")
-List<Bytes> topicBoundaries = new ArrayList<>();
+    @Option(
+            names = "--topic-boundary",
+            paramLabel = "KEY",
+            description =
+                    "Start a Kafka partition of an ordered stream at KEY. Initially those of --split-at. A change gives all events new offsets. Repeatable.")
+    List<Bytes> topicBoundaries = new ArrayList<>();
 
-@Option(names = "--topic-partitions", paramLabel = "N", description = "The Kafka partitions of a hashed stream. Initially 12. A change gives all events new offsets.")
-@Nullable Integer topicPartitionCount;
+    @Option(
+            names = "--topic-partitions",
+            paramLabel = "N",
+            description =
+                    "The Kafka partitions of a hashed stream. Initially 12. A change gives all events new offsets.")
+    @Nullable
+    Integer topicPartitionCount;
 
-TopicOptions createTopicOptions() {
-if (topicPartitionCount != null && (topicPartitionCount < 1 || topicPartitionCount > Topic.MAX_PARTITION_COUNT)) {
-throw Converters.createUsageError("--topic-partitions=%d is outside the range [1, %d]".formatted(topicPartitionCount, Topic.MAX_PARTITION_COUNT));
-}
-return new TopicOptions(topicBoundaries, requireNonNullElse(topicPartitionCount, 0), List.of());
-}
+    TopicOptions createTopicOptions() {
+        if (topicPartitionCount != null
+                && (topicPartitionCount < 1 || topicPartitionCount > Topic.MAX_PARTITION_COUNT)) {
+            throw Converters.createUsageError("--topic-partitions=%d is outside the range [1, %d]"
+                    .formatted(topicPartitionCount, Topic.MAX_PARTITION_COUNT));
+        }
+        return new TopicOptions(topicBoundaries, requireNonNullElse(topicPartitionCount, 0), List.of());
+    }
 
-StreamUpdate createUpdate() {
+    StreamUpdate createUpdate() {
         if (segmentTargetBytesPerSecond != null && segmentTargetBytesPerSecond == 0) {
             throw Converters.createUsageError("--segment-target=0 must be at least 1B/s");
         }

@@ -27,14 +27,12 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.GroupState;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
@@ -473,8 +471,8 @@ class KafkaIT {
                     .isZero();
             assertThatThrownBy(() -> consumer.partitionsFor("a b")).isInstanceOf(InvalidTopicException.class);
             consumer.assign(List.of(new TopicPartition("keyed", 0)));
-assertThat(consumer.endOffsets(consumer.assignment())).containsValue(0L);
-}
+            assertThat(consumer.endOffsets(consumer.assignment())).containsValue(0L);
+        }
         Process kcat = kafka.createKcat("-P -t strict -X transactional.id=transaction")
                 .redirectErrorStream(true)
                 .start();

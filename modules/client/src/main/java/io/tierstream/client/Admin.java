@@ -1,6 +1,5 @@
 package io.tierstream.client;
 
-import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.GroupMessage.GroupSummary;
@@ -10,6 +9,7 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.Token;
 import io.tierstream.protocol.model.TokenInfo;
+import io.tierstream.protocol.model.TopicOptions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -28,22 +28,22 @@ public interface Admin {
 
     /** Creates a stream with a segment boundary at each of {@code splitKeys}, and returns when it accepts appends. */
     default Layout createStream(String name, StreamConfig config, List<Bytes> splitKeys) {
-return createStream(name, config, splitKeys, TopicOptions.DEFAULT);
-}
+        return createStream(name, config, splitKeys, TopicOptions.DEFAULT);
+    }
 
-/** Like {@link #createStream(String, StreamConfig, List)}, with the partitions that Kafka clients see. */
-Layout createStream(String name, StreamConfig config, List<Bytes> splitKeys, TopicOptions topic);
+    /** Like {@link #createStream(String, StreamConfig, List)}, with the partitions that Kafka clients see. */
+    Layout createStream(String name, StreamConfig config, List<Bytes> splitKeys, TopicOptions topic);
 
     /**
      * Changes the settings that are not null. With a retention, it returns once the bucket records the change, so that a
      * restore keeps it.
      */
     default Layout updateStream(String name, StreamUpdate update) {
-return updateStream(name, update, TopicOptions.DEFAULT);
-}
+        return updateStream(name, update, TopicOptions.DEFAULT);
+    }
 
-/** Also changes the Kafka topic. With other partitions, all events get new offsets, and consumers start again. */
-Layout updateStream(String name, StreamUpdate update, TopicOptions topic);
+    /** Also changes the Kafka topic. With other partitions, all events get new offsets, and consumers start again. */
+    Layout updateStream(String name, StreamUpdate update, TopicOptions topic);
 
     /**
      * Expires the events with an append time before {@code beforeTime}, which must not be in the future. Readers that still

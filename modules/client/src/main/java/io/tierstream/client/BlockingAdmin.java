@@ -1,6 +1,5 @@
 package io.tierstream.client;
 
-import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.group.GroupOperations;
@@ -19,6 +18,7 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.Token;
 import io.tierstream.protocol.model.TokenInfo;
+import io.tierstream.protocol.model.TopicOptions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

@@ -29,11 +29,11 @@ public record Event(
     }
 
     /** Returns the time that Kafka consumers see: the event time, or else the append time. */
-public long getTimestampMicros() {
-return eventTimeMicros == EventWriter.NO_EVENT_TIME ? appendTimeMicros : eventTimeMicros;
-}
+    public long getTimestampMicros() {
+        return eventTimeMicros == EventWriter.NO_EVENT_TIME ? appendTimeMicros : eventTimeMicros;
+    }
 
-public Instant getAppendTime() {
+    public Instant getAppendTime() {
         return Instant.EPOCH.plus(appendTimeMicros, ChronoUnit.MICROS);
     }
 }

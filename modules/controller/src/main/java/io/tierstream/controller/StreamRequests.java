@@ -1,6 +1,5 @@
 package io.tierstream.controller;
 
-import io.tierstream.protocol.model.Topic;
 import io.tierstream.controller.scaling.ManualScalePlanner;
 import io.tierstream.controller.scaling.Placement;
 import io.tierstream.controller.scaling.ScalingPolicy;
@@ -23,6 +22,7 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -72,8 +72,8 @@ final class StreamRequests {
                     "a partitioned stream takes no split keys, but %d were given".formatted(starts.size()));
         }
         Topic topic = request.topic().createTopic(request.config().routing(), List.copyOf(starts));
-starts.addAll(topic.boundaries());
-starts.add(Bytes.EMPTY);
+        starts.addAll(topic.boundaries());
+        starts.add(Bytes.EMPTY);
         IntStream.range(1, request.config().partitionCount())
                 .mapToObj(Partitions::getStart)
                 .forEach(starts::add);
@@ -82,7 +82,8 @@ starts.add(Bytes.EMPTY);
                 ? List.of()
                 : placement.placeSegments(starts, ScalingPolicy.getPreferredLoad(request.config()));
         long nonce = (request.requestToken() >>> 1) | 1;
-        var command = new Command.AddStream(request.requestToken(), request.name(), request.config(), segments, nonce, topic);
+        var command =
+                new Command.AddStream(request.requestToken(), request.name(), request.config(), segments, nonce, topic);
         admission.submitCreation(command, Replies.continueOnSuccess(reply, () -> awaitCreation(request, reply)));
     }
 

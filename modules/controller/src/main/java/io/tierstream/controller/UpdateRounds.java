@@ -118,6 +118,7 @@ final class UpdateRounds {
                 request.streamId(),
                 configVersion,
                 request.addedColumns(),
-                request.storage(), request.topic());
+                request.storage(),
+                request.topic());
     }
 }

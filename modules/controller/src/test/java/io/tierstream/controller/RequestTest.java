@@ -114,7 +114,18 @@ class RequestTest {
         }
         assertFailure(
                 new ConfigureStream(
-                        cluster.createToken(), "x".repeat(249), 1, 1, 0L, null, null, null, null, List.of(), null, null),
+                        cluster.createToken(),
+                        "x".repeat(249),
+                        1,
+                        1,
+                        0L,
+                        null,
+                        null,
+                        null,
+                        null,
+                        List.of(),
+                        null,
+                        null),
                 ErrorCode.INVALID_ARGUMENT,
                 "segmentTarget");
         assertFailure(new GetExtents(-1, 1), ErrorCode.INVALID_ARGUMENT, "containerId=-1");

@@ -214,7 +214,8 @@ final class TestCluster {
                 null,
                 null,
                 List.of(),
-                null, null);
+                null,
+                null);
     }
 
     Layout getLayout(String name) {

@@ -83,7 +83,8 @@ class UpdateRoundsTest {
                 null,
                 null,
                 List.of(),
-                null, null));
+                null,
+                null));
     }
 
     private long fetchRetentionMillis() {

@@ -1,7 +1,5 @@
 package io.tierstream.http;
 
-import io.tierstream.protocol.model.Topic;
-import io.tierstream.protocol.model.TopicOptions;
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.buffer.ByteBuf;
@@ -21,6 +19,8 @@ import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.Topic;
+import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.text.JsonReports;
 import io.tierstream.text.TimeArgument;
@@ -42,7 +42,9 @@ final class AdminHandler implements RequestHandler {
             "quota_bytes_per_s",
             "priority",
             "columns",
-            "storage", "topic_boundaries", "topic_partition_count");
+            "storage",
+            "topic_boundaries",
+            "topic_partition_count");
     private static final List<String> CREATE_FIELDS = Stream.concat(
                     Stream.of("routing", "partition_count", "split_at"), UPDATE_FIELDS.stream())
             .toList();
@@ -116,12 +118,13 @@ final class AdminHandler implements RequestHandler {
         return switch (route) {
             case CREATE_STREAM -> {
                 JsonBody json = parseBody(CREATE_FIELDS);
-                yield describeLayout(admin.createStream(name, parseConfig(json), json.getKeys("split_at"), parseTopic(json)));
+                yield describeLayout(
+                        admin.createStream(name, parseConfig(json), json.getKeys("split_at"), parseTopic(json)));
             }
             case UPDATE_STREAM -> {
-JsonBody json = parseBody(UPDATE_FIELDS);
-yield describeLayout(admin.updateStream(name, parseUpdate(json), parseTopic(json)));
-}
+                JsonBody json = parseBody(UPDATE_FIELDS);
+                yield describeLayout(admin.updateStream(name, parseUpdate(json), parseTopic(json)));
+            }
             case DELETE_STREAM -> describeSuccess(admin.deleteStream(name));
             case SCALE_STREAM -> {
                 JsonBody json = parseBody(List.of("split_at", "merge_at"));
@@ -197,11 +200,12 @@ yield describeLayout(admin.updateStream(name, parseUpdate(json), parseTopic(json
     }
 
     private static TopicOptions parseTopic(JsonBody json) {
-long partitionCount = requireNonNullElse(json.findInteger("topic_partition_count", 1, Topic.MAX_PARTITION_COUNT), 0L);
-return new TopicOptions(json.getKeys("topic_boundaries"), (int) partitionCount, List.of());
-}
+        long partitionCount =
+                requireNonNullElse(json.findInteger("topic_partition_count", 1, Topic.MAX_PARTITION_COUNT), 0L);
+        return new TopicOptions(json.getKeys("topic_boundaries"), (int) partitionCount, List.of());
+    }
 
-private static StreamConfig parseConfig(JsonBody json) {
+    private static StreamConfig parseConfig(JsonBody json) {
         Routing routing = requireNonNullElse(
                 json.findValue("routing", Parameters.createConstantParser(Routing.class)),
                 StreamConfig.DEFAULT.routing());

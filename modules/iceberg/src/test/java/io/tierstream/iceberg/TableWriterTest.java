@@ -436,7 +436,8 @@ class TableWriterTest {
                     List.of(),
                     0,
                     FutureEventTimes.NONE,
-                    new SegmentUsage(0, tieredEndOffset, 0, 0, 0), null);
+                    new SegmentUsage(0, tieredEndOffset, 0, 0, 0),
+                    null);
             return new UnsharedCut(
                     new TreeMap<>(Map.of(BUSY_SEGMENT_ID, busyEndOffset, QUIET_SEGMENT_ID, compactedEndOffset)),
                     tail.endOffset() > compactedEndOffset ? List.of(tail) : List.of());

@@ -280,9 +280,7 @@ public final class NodeProcess implements AutoCloseable {
     private KafkaListener openKafkaListener(
             NodeInfo self, NettyRuntime runtime, NettyServer server, ReadMemory readMemory) throws IOException {
         var kafkaConfig = new KafkaConfig(
-                self,
-                config.getValue(Settings.LISTEN_HOST),
-                config.getValue(Settings.KAFKA_LOOP_COUNT));
+                self, config.getValue(Settings.LISTEN_HOST), config.getValue(Settings.KAFKA_LOOP_COUNT));
         return new KafkaListener(
                 kafkaConfig,
                 runtime::createLoop,

@@ -1,16 +1,13 @@
 package io.tierstream.kafka;
 
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.ClientKind;
 import io.tierstream.kafka.backend.KafkaLoop;
-import io.tierstream.kafka.fetch.FetchSession;
 import io.tierstream.kafka.group.GroupRequests;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.SimulatedNode;
@@ -20,9 +17,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
-import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -33,7 +27,7 @@ class FetchTest {
     private final SimulatedListeners listeners = new SimulatedListeners(1, true);
     private final SimulatedConsumer consumer = new SimulatedConsumer(listeners, 0, 0);
 
-@Test
+    @Test
     void keepsReportingTheEndOfAnIdlePartition() {
         for (int index = 0; index < 20; index++) {
             assertThat(consumer.fetchRecords(0).highWatermark()).isZero();

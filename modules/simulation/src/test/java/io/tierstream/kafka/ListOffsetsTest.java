@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.ClientKind;
 import io.tierstream.kafka.fetch.OffsetQueries;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.testkit.ExpectedFailure;
@@ -171,8 +170,7 @@ class ListOffsetsTest {
                 .add(new ListOffsetsPartition().setPartitionIndex(partition).setTimestamp(timestamp)));
         var request = new ListOffsetsRequestData().setTopics(List.of(topic));
         return listeners
-                .awaitResult(listeners.callListener(
-                        0, backend -> new OffsetQueries(backend).listOffsets(request)))
+                .awaitResult(listeners.callListener(0, backend -> new OffsetQueries(backend).listOffsets(request)))
                 .topics()
                 .getFirst()
                 .partitions();

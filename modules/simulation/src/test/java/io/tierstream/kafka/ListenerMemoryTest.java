@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.client.kafka.GroupSnapshot.MemberSettings;
 import io.tierstream.client.kafka.GroupSnapshot.Protocol;
-import io.tierstream.kafka.backend.ClientKind;
 import io.tierstream.kafka.fetch.FetchSession;
 import io.tierstream.kafka.group.GroupCoordinator;
 import io.tierstream.kafka.group.JoinProtocol;
@@ -85,8 +84,7 @@ class ListenerMemoryTest {
                 .toList();
         var request = new FetchRequestData()
                 .setTopics(List.of(new FetchTopic().setTopic(TOPIC).setPartitions(partitions)));
-        listeners.awaitResult(
-                listeners.callListener(0, backend -> new FetchSession(backend).fetchRecords(request)));
+        listeners.awaitResult(listeners.callListener(0, backend -> new FetchSession(backend).fetchRecords(request)));
     }
 
     private static void joinGroup(

@@ -1,49 +1,49 @@
 package io.tierstream.kafka;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.tierstream.protocol.model.Bytes;
-import io.tierstream.protocol.rpc.ChangeGuard;
-import java.time.temporal.ChronoUnit;
-import java.util.Collection;
-import io.tierstream.kafka.group.CommittedOffsets;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import org.apache.kafka.common.protocol.Errors;
-import io.tierstream.protocol.event.EventRecord;
+import static io.tierstream.kafka.SimulatedListeners.TOPIC;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tierstream.client.EventWriter;
-import io.tierstream.client.cluster.Futures;
-import io.tierstream.kafka.group.GroupCoordinator;
-import java.time.Instant;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import io.tierstream.client.KafkaGroupDescription;
+import io.tierstream.client.StreamUpdate;
+import io.tierstream.client.WriterOptions;
+import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.kafka.KafkaGroupQuery;
+import io.tierstream.client.reader.ReadMemory;
+import io.tierstream.client.writer.StreamWriter;
+import io.tierstream.client.writer.WriterFactory;
+import io.tierstream.kafka.group.CommittedOffsets;
+import io.tierstream.kafka.group.GroupCoordinator;
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.TopicOptions;
+import io.tierstream.protocol.rpc.ChangeGuard;
+import io.tierstream.simulation.ScriptedCluster;
+import io.tierstream.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tierstream.client.reader.ReadMemory;
-import io.tierstream.simulation.ScriptedCluster;
-import io.tierstream.simulation.cluster.SimulatedNode;
-import io.tierstream.client.StreamUpdate;
-import io.tierstream.client.writer.StreamWriter;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import io.tierstream.protocol.model.TopicOptions;
-import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.tierstream.client.writer.WriterFactory;
-import io.tierstream.client.WriterOptions;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static io.tierstream.kafka.SimulatedListeners.TOPIC;
-import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
-import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
-
-import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 
 /** Kafka consumers of an ordered stream, whose partitions have the keys below "3", below "6", and the rest. */
 class RangeTopicTest {
@@ -66,8 +66,10 @@ class RangeTopicTest {
         for (long offset = first.size(); offset >= 0; offset -= 1 + first.size() / 7) {
             assertThat(createConsumer(1, 0).readToEnd(offset)).isEqualTo(first.tailMap(offset));
         }
-        assertThatThrownBy(() -> createConsumer(2, 0).readToEnd(first.size() + 1)).isInstanceOf(OffsetOutOfRangeException.class);
-        assertThat(createConsumer(0, 3).fetchRecords(0).errorCode()).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+        assertThatThrownBy(() -> createConsumer(2, 0).readToEnd(first.size() + 1))
+                .isInstanceOf(OffsetOutOfRangeException.class);
+        assertThat(createConsumer(0, 3).fetchRecords(0).errorCode())
+                .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
     }
 
     @Test
@@ -130,7 +132,8 @@ class RangeTopicTest {
         appendWhileScaling();
         SimulatedConsumer running = createConsumer(0, 0);
         long oldEndOffset = running.readAll().lastKey() + 1;
-        listeners.awaitResult(listeners.admin.updateStream(TOPIC, NO_UPDATE, TopicOptions.ofBoundaries(List.of(Bytes.ofUtf8("5")))));
+        listeners.awaitResult(
+                listeners.admin.updateStream(TOPIC, NO_UPDATE, TopicOptions.ofBoundaries(List.of(Bytes.ofUtf8("5")))));
         listeners.world.runFor(Duration.ofSeconds(3));
         running.fetchRecords(oldEndOffset);
         running.fetchRecords(oldEndOffset);
@@ -162,15 +165,22 @@ class RangeTopicTest {
         appendEvents(100);
 
         NavigableMap<Long, String> restored = createConsumer(0, 0).readAll();
-        assertThat(restored.values()).containsExactlyInAnyOrderElementsOf(selectValues(
-                ScriptedCluster.readEvents(listeners.world, listeners.client, listeners.client.getLoop(), TOPIC).stream()
-                        .map(event -> new String(event.value(), UTF_8)).toList(), 0, 3));
+        assertThat(restored.values())
+                .containsExactlyInAnyOrderElementsOf(selectValues(
+                        ScriptedCluster.readEvents(listeners.world, listeners.client, listeners.client.getLoop(), TOPIC)
+                                .stream()
+                                .map(event -> new String(event.value(), UTF_8))
+                                .toList(),
+                        0,
+                        3));
         assertThat(restored.firstKey()).isZero();
-        restored.forEach((offset, value) -> assertThat(seen.getOrDefault(offset, value)).isEqualTo(value));
+        restored.forEach(
+                (offset, value) -> assertThat(seen.getOrDefault(offset, value)).isEqualTo(value));
         for (long offset : List.of(seen.lastKey() + 1, seen.lastKey() - 40, 500L)) {
             NavigableMap<Long, String> resumed = createConsumer(1, 0).readToEnd(offset);
             assertThat(resumed).isEqualTo(restored.tailMap(resumed.firstKey()));
-            assertThat(seen.headMap(offset).values()).containsAll(restored.headMap(resumed.firstKey()).values());
+            assertThat(seen.headMap(offset).values())
+                    .containsAll(restored.headMap(resumed.firstKey()).values());
         }
     }
 
@@ -194,11 +204,16 @@ class RangeTopicTest {
     @Test
     void lagCountsTheEventsAfterEachCommit() {
         appendWhileScaling();
-        var commit = new OffsetCommitRequestData().setGroupId("readers").setGenerationIdOrMemberEpoch(-1)
-                .setTopics(List.of(new OffsetCommitRequestTopic().setName(TOPIC)
+        var commit = new OffsetCommitRequestData()
+                .setGroupId("readers")
+                .setGenerationIdOrMemberEpoch(-1)
+                .setTopics(List.of(new OffsetCommitRequestTopic()
+                        .setName(TOPIC)
                         .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(25)))));
         listeners.awaitResult(listeners.callListener(
-                0, backend -> new CommittedOffsets(backend, new GroupCoordinator(backend)).commitOffsets(commit, ChangeGuard.NONE)));
+                0,
+                backend -> new CommittedOffsets(backend, new GroupCoordinator(backend))
+                        .commitOffsets(commit, ChangeGuard.NONE)));
 
         List<KafkaGroupDescription> groups =
                 listeners.awaitResult(new KafkaGroupQuery(listeners.client).describeGroups(TOPIC));
@@ -231,7 +246,9 @@ class RangeTopicTest {
 
     private void scaleStream(List<String> splitKeys, List<String> mergeKeys) {
         listeners.awaitResult(listeners.admin.scaleStream(
-                TOPIC, splitKeys.stream().map(Bytes::ofUtf8).toList(), mergeKeys.stream().map(Bytes::ofUtf8).toList()));
+                TOPIC,
+                splitKeys.stream().map(Bytes::ofUtf8).toList(),
+                mergeKeys.stream().map(Bytes::ofUtf8).toList()));
     }
 
     private void appendEvents(int eventCount) {
@@ -244,17 +261,22 @@ class RangeTopicTest {
 
     /** Each value is its index among all events. */
     private void appendEvents(int eventCount, long eventTimeMicros, IntFunction<String> keySelector) {
-        StreamWriter writer = listeners.awaitResult(new WriterFactory(listeners.client, Duration.ZERO).openWriter(TOPIC, WriterOptions.DEFAULT));
+        StreamWriter writer = listeners.awaitResult(
+                new WriterFactory(listeners.client, Duration.ZERO).openWriter(TOPIC, WriterOptions.DEFAULT));
         List<CompletableFuture<Void>> results = new ArrayList<>();
         for (int sequence = 0; sequence < eventCount; sequence++) {
             byte[] key = keySelector.apply(values.size()).getBytes(UTF_8);
             values.add(String.valueOf(values.size()));
             byte[] value = (values.getLast() + " ".repeat(valueBytes)).getBytes(UTF_8);
             var result = new CompletableFuture<Void>();
-            writer.append(sequence, EventRecord.encode(key, value, eventTimeMicros, List.of()), (_, error) -> {
-                assertThat(error).isNull();
-                result.complete(null);
-            }, 0);
+            writer.append(
+                    sequence,
+                    EventRecord.encode(key, value, eventTimeMicros, List.of()),
+                    (_, error) -> {
+                        assertThat(error).isNull();
+                        result.complete(null);
+                    },
+                    0);
             results.add(result);
             if (sequence % 20 == 0) {
                 listeners.world.runFor(Duration.ofMillis(2));
@@ -272,6 +294,8 @@ class RangeTopicTest {
     }
 
     private static List<String> selectValues(Collection<String> candidates, int firstKey, int endKey) {
-        return candidates.stream().filter(value -> Integer.parseInt(value) % 10 >= firstKey && Integer.parseInt(value) % 10 < endKey).toList();
+        return candidates.stream()
+                .filter(value -> Integer.parseInt(value) % 10 >= firstKey && Integer.parseInt(value) % 10 < endKey)
+                .toList();
     }
 }

@@ -13,8 +13,6 @@ import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.kafka.KafkaGroupQuery;
 import io.tierstream.kafka.backend.Backend;
 import io.tierstream.kafka.backend.ClientKind;
-import io.tierstream.kafka.backend.LeaderEpochs;
-import io.tierstream.kafka.fetch.OffsetQueries;
 import io.tierstream.kafka.group.CommittedOffsets;
 import io.tierstream.kafka.group.GroupCoordinator;
 import io.tierstream.protocol.message.Message.Request;
@@ -36,7 +34,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -199,8 +196,7 @@ class RestoredOffsetsTest {
         SimulatedListeners second = first.replaceCluster(bucketCopy, clusterId);
         long secondOffset = restoreAndAppend(second);
 
-        assertThatThrownBy(() -> locateOffset(second, firstOffset + 1))
-                .isInstanceOf(OffsetOutOfRangeException.class);
+        assertThatThrownBy(() -> locateOffset(second, firstOffset + 1)).isInstanceOf(OffsetOutOfRangeException.class);
         assertThat(locateOffset(second, secondOffset + 1)).isEqualTo(secondOffset + 1);
         assertThat(locateOffset(second, 1000))
                 .as("an offset that the original has lost")
@@ -226,11 +222,11 @@ class RestoredOffsetsTest {
     }
 
     /** Returns the offset of the first record that a consumer at {@code offset} receives. */
-private static long locateOffset(SimulatedListeners listeners, long offset) {
-return new SimulatedConsumer(listeners, 0, 0).readToEnd(offset).firstKey();
-}
+    private static long locateOffset(SimulatedListeners listeners, long offset) {
+        return new SimulatedConsumer(listeners, 0, 0).readToEnd(offset).firstKey();
+    }
 
-@Test
+    @Test
     void lagIncludesPartitionsWithoutACommit() {
         var listeners = new SimulatedListeners(1, true);
         listeners.awaitResult(listeners.admin.createStream("wide", StreamConfig.DEFAULT.withPartitions(3), List.of()));

@@ -1,30 +1,30 @@
 package io.tierstream.kafka;
 
-import java.nio.ByteBuffer;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
-import org.apache.kafka.common.message.FetchRequestData;
-import io.tierstream.kafka.fetch.FetchSession;
-import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
-import io.tierstream.kafka.fetch.FetchedBatch;
-import java.util.List;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import java.util.NavigableMap;
-import io.tierstream.kafka.fetch.OffsetQueries;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import java.util.TreeMap;
+import static io.tierstream.kafka.SimulatedListeners.TOPIC;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 
+import io.tierstream.kafka.fetch.FetchSession;
+import io.tierstream.kafka.fetch.FetchedBatch;
+import io.tierstream.kafka.fetch.OffsetQueries;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** One connection's requests for a partition of the topic of {@link SimulatedListeners}. */
 final class SimulatedConsumer {
@@ -39,15 +39,25 @@ final class SimulatedConsumer {
         this.listeners = listeners;
         this.listenerIndex = listenerIndex;
         this.partition = partition;
-        this.session = listeners.awaitResult(listeners.callListener(listenerIndex, backend -> completedFuture(new FetchSession(backend))));
+        this.session = listeners.awaitResult(
+                listeners.callListener(listenerIndex, backend -> completedFuture(new FetchSession(backend))));
     }
 
     PartitionData fetchRecords(long offset) {
-        var fetched = new FetchPartition().setPartition(partition).setFetchOffset(offset).setPartitionMaxBytes(1 << 20);
-        var request = new FetchRequestData().setMinBytes(1).setMaxWaitMs(500)
+        var fetched = new FetchPartition()
+                .setPartition(partition)
+                .setFetchOffset(offset)
+                .setPartitionMaxBytes(1 << 20);
+        var request = new FetchRequestData()
+                .setMinBytes(1)
+                .setMaxWaitMs(500)
                 .setTopics(List.of(new FetchTopic().setTopic(TOPIC).setPartitions(List.of(fetched))));
-        return listeners.awaitResult(listeners.callListener(listenerIndex, _ -> session.fetchRecords(request)))
-                .responses().getFirst().partitions().getFirst();
+        return listeners
+                .awaitResult(listeners.callListener(listenerIndex, _ -> session.fetchRecords(request)))
+                .responses()
+                .getFirst()
+                .partitions()
+                .getFirst();
     }
 
     /** Returns the values from {@code offset} to the present end, by offset. Throws the error of a fetch unless it is retriable. */
@@ -56,7 +66,9 @@ final class SimulatedConsumer {
         NavigableMap<Long, String> values = new TreeMap<>();
         long position = offset;
         for (int emptyCount = 0; position != endOffset; emptyCount++) {
-            assertThat(emptyCount).as("empty fetches at offset=%d, before %d", position, endOffset).isLessThan(MAX_EMPTY_FETCH_COUNT);
+            assertThat(emptyCount)
+                    .as("empty fetches at offset=%d, before %d", position, endOffset)
+                    .isLessThan(MAX_EMPTY_FETCH_COUNT);
             PartitionData data = fetchRecords(position);
             Errors error = Errors.forCode(data.errorCode());
             if (error != Errors.NOT_LEADER_OR_FOLLOWER) {
@@ -64,11 +76,14 @@ final class SimulatedConsumer {
             }
             ByteBuffer buffer = ByteBuffer.allocate(data.records().sizeInBytes());
             new FetchedBatch.FrameWriter(buffer).writeRecords(data.records());
-            for (RecordBatch batch : MemoryRecords.readableRecords(buffer.flip()).batches()) {
+            for (RecordBatch batch :
+                    MemoryRecords.readableRecords(buffer.flip()).batches()) {
                 batch.ensureValid();
                 assertThat(batch.baseOffset()).isGreaterThanOrEqualTo(position);
                 for (Record record : batch) {
-                    values.put(record.offset(), UTF_8.decode(record.value()).toString().strip());
+                    values.put(
+                            record.offset(),
+                            UTF_8.decode(record.value()).toString().strip());
                 }
                 position = batch.nextOffset();
                 emptyCount = 0;
@@ -83,11 +98,18 @@ final class SimulatedConsumer {
 
     long listOffset(long timestamp) {
         var request = new ListOffsetsRequestData()
-                .setTopics(List.of(new ListOffsetsTopic().setName(TOPIC)
-                        .setPartitions(List.of(new ListOffsetsPartition().setPartitionIndex(partition).setTimestamp(timestamp)))));
+                .setTopics(List.of(new ListOffsetsTopic()
+                        .setName(TOPIC)
+                        .setPartitions(List.of(new ListOffsetsPartition()
+                                .setPartitionIndex(partition)
+                                .setTimestamp(timestamp)))));
         ListOffsetsPartitionResponse response = listeners
-                .awaitResult(listeners.callListener(listenerIndex, backend -> new OffsetQueries(backend).listOffsets(request)))
-                .topics().getFirst().partitions().getFirst();
+                .awaitResult(listeners.callListener(
+                        listenerIndex, backend -> new OffsetQueries(backend).listOffsets(request)))
+                .topics()
+                .getFirst()
+                .partitions()
+                .getFirst();
         Errors.forCode(response.errorCode()).maybeThrow();
         return response.offset();
     }

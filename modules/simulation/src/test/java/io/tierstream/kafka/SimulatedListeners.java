@@ -54,7 +54,7 @@ final class SimulatedListeners {
     final List<SimulatedProcess> processes = new ArrayList<>();
     final List<KafkaLoop> loops = new ArrayList<>();
     final List<ReadMemory> readMemories = new ArrayList<>();
-private final SimulatedProcess adminProcess;
+    private final SimulatedProcess adminProcess;
     private final List<ProducePipeline> pipelines = new ArrayList<>();
 
     /** The topic has one partition, or is an ordered stream of three segments. */
@@ -94,11 +94,12 @@ private final SimulatedProcess adminProcess;
             SimulatedProcess process = world.startProcess("listener" + index);
             var self = new NodeInfo(index + 1, 0, cluster.getAddresses().get(index), "", List.of(), 0, 9092, null);
             readMemories.add(new ReadMemory(64 << 20));
-var loop = new KafkaLoop(
+            var loop = new KafkaLoop(
                     new KafkaConfig(self, "", 1),
                     process.createEventLoop(),
                     process.getWorkers(),
-                    readMemories.getLast(), ListenerHeap.divideHeap(heapBytes));
+                    readMemories.getLast(),
+                    ListenerHeap.divideHeap(heapBytes));
             // Each listener sees itself as the only broker.
             List<Member> members = new ArrayList<>(view.members());
             members.replaceAll(

@@ -1,6 +1,5 @@
 package io.tierstream.text;
 
-import io.tierstream.protocol.model.Routing;
 import io.tierstream.client.GroupDescription;
 import io.tierstream.client.KafkaGroupDescription;
 import io.tierstream.client.StreamDescription;
@@ -13,6 +12,7 @@ import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.Problem;
+import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import java.util.ArrayList;
@@ -32,10 +32,14 @@ public final class JsonReports {
     public static Map<String, Object> describeStream(StreamDescription description) {
         Map<String, Object> fields = describeSettings(description.stream());
         if (description.stream().config().routing() == Routing.ORDERED) {
-fields.put("topic_boundaries", description.stream().getTopic().boundaries().stream().map(Bytes::toString).toList());
-}
-fields.put("topic_partition_count", description.stream().countPartitions());
-fields.put("epoch", description.epoch());
+            fields.put(
+                    "topic_boundaries",
+                    description.stream().getTopic().boundaries().stream()
+                            .map(Bytes::toString)
+                            .toList());
+        }
+        fields.put("topic_partition_count", description.stream().countPartitions());
+        fields.put("epoch", description.epoch());
         if (description.startTime() != null) {
             fields.put("start_time", description.startTime().toString());
         }

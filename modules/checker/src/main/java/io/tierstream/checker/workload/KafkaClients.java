@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -159,7 +158,8 @@ final class KafkaClients {
     private static ReadHistory readToLatestOffsets(ClientContext context, boolean isFromTail, long skippedOffsetCount) {
         var attempt = new ReadAttempt(context, isFromTail ? Selection.ALL.withFromTail() : Selection.ALL);
         try (var consumer = createConsumer(context, Map.of("auto.offset.reset", "none"))) {
-            List<TopicPartition> partitions = consumer.partitionsFor(context.getStreamName()).stream().map(partition -> new TopicPartition(partition.topic(), partition.partition()))
+            List<TopicPartition> partitions = consumer.partitionsFor(context.getStreamName()).stream()
+                    .map(partition -> new TopicPartition(partition.topic(), partition.partition()))
                     .toList();
             consumer.assign(partitions);
             long requestMicros = RunClock.getMicros();

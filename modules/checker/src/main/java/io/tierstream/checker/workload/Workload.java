@@ -1,6 +1,5 @@
 package io.tierstream.checker.workload;
 
-import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.checker.cluster.Endpoints;
 import io.tierstream.checker.history.History;
 import io.tierstream.checker.history.Interval;
@@ -18,6 +17,7 @@ import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.TopicOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -88,8 +88,9 @@ public final class Workload {
     }
 
     private StreamHistory createStream(String suffix, StreamConfig config) {
-        TopicOptions topic = config.routing() == Routing.HASHED ? TopicOptions.ofPartitionCount(2) : TopicOptions.DEFAULT;
-clients.getAdmin().createStream(namePrefix + suffix, config, List.of(), topic);
+        TopicOptions topic =
+                config.routing() == Routing.HASHED ? TopicOptions.ofPartitionCount(2) : TopicOptions.DEFAULT;
+        clients.getAdmin().createStream(namePrefix + suffix, config, List.of(), topic);
         return history.addStream(
                 namePrefix + suffix,
                 new Retention(Duration.ofMillis(config.retentionMillis()), config.retentionBytes()));
@@ -258,20 +259,30 @@ clients.getAdmin().createStream(namePrefix + suffix, config, List.of(), topic);
         load.startLoop("old-cut-reader", Right.READ, truncated, 200, JavaReaders::readFromOldStart);
         load.startLoop("cli-reader", Right.READ, ordered, 6_000, CommandClients::readRandomSelection);
         for (StreamHistory stream : List.of(partitioned, ordered, hashed)) {
-load.startLoop("kafka-reader", Right.READ, stream, 500, context -> KafkaClients.readToLatestOffsets(context, true));
-}
-for (StreamHistory stream : List.of(sized, truncated)) {
-load.startLoop("kafka-start-reader", Right.READ, stream, 500, context -> KafkaClients.readToLatestOffsets(context, false));
-}
-}
+            load.startLoop(
+                    "kafka-reader",
+                    Right.READ,
+                    stream,
+                    500,
+                    context -> KafkaClients.readToLatestOffsets(context, true));
+        }
+        for (StreamHistory stream : List.of(sized, truncated)) {
+            load.startLoop(
+                    "kafka-start-reader",
+                    Right.READ,
+                    stream,
+                    500,
+                    context -> KafkaClients.readToLatestOffsets(context, false));
+        }
+    }
 
     private void startGroups() {
         startGroup("orderly-group", ordered, 3, GroupMembers::runOrderlyMember);
         startGroup("failing-group", hashed, 3, GroupMembers::runFailingMember);
         startGroup("kafka-group", partitioned, 1, KafkaClients::runGroupMember);
         startGroup("kafka-group", ordered, 1, KafkaClients::runGroupMember);
-startGroup("rebalancing-kafka-group", partitioned, 3, KafkaClients::runRebalancingMember);
-startGroup("rebalancing-kafka-group", hashed, 2, KafkaClients::runRebalancingMember);
+        startGroup("rebalancing-kafka-group", partitioned, 3, KafkaClients::runRebalancingMember);
+        startGroup("rebalancing-kafka-group", hashed, 2, KafkaClients::runRebalancingMember);
         history.recordSkippedCheck(
                 "repetitions of committed events in group=rebalancing-kafka-group, which a replaced member can return");
     }
@@ -321,7 +332,9 @@ startGroup("rebalancing-kafka-group", hashed, 2, KafkaClients::runRebalancingMem
                 AdminClients.recordTotals(context);
             });
         }
-        for (StreamHistory stream : getStreams()) { readers.startOperation( "final-kafka-reader",
+        for (StreamHistory stream : getStreams()) {
+            readers.startOperation(
+                    "final-kafka-reader",
                     Right.READ,
                     stream,
                     context -> KafkaClients.readToLatestOffsets(context, false));

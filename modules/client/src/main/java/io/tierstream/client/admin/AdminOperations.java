@@ -1,7 +1,5 @@
 package io.tierstream.client.admin;
 
-import io.tierstream.protocol.model.LayoutParts;
-import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.client.Admin;
 import io.tierstream.client.RestoreResult;
 import io.tierstream.client.StreamDescription;
@@ -48,11 +46,13 @@ import io.tierstream.protocol.message.SegmentMessage.StreamTotals;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.LayoutParts;
 import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import java.time.Duration;
 import java.time.Instant;
@@ -83,10 +83,11 @@ public final class AdminOperations {
 
     public CompletableFuture<Layout> createStream(String name, StreamConfig config, List<Bytes> splitKeys) {
         return createStream(name, config, splitKeys, TopicOptions.DEFAULT);
-}
+    }
 
-public CompletableFuture<Layout> createStream(String name, StreamConfig config, List<Bytes> splitKeys, TopicOptions topic) {
-var request = new CreateStream(createToken(), name, config, convertKeys(config.routing(), splitKeys), topic);
+    public CompletableFuture<Layout> createStream(
+            String name, StreamConfig config, List<Bytes> splitKeys, TopicOptions topic) {
+        var request = new CreateStream(createToken(), name, config, convertKeys(config.routing(), splitKeys), topic);
         if (guard.equals(ChangeGuard.NONE)) {
             return cluster.callController(request, Layout.class);
         }
@@ -99,27 +100,41 @@ var request = new CreateStream(createToken(), name, config, convertKeys(config.r
     }
 
     public CompletableFuture<Layout> updateStream(String name, StreamUpdate update) {
-return updateStream(name, update, TopicOptions.DEFAULT);
-}
+        return updateStream(name, update, TopicOptions.DEFAULT);
+    }
 
-/** New partitions first get their segment boundaries, and afterwards new segments, which have the topic's new numbering. */
-public CompletableFuture<Layout> updateStream(String name, StreamUpdate update, TopicOptions topic) {
-if (!topic.hasPartitions()) {
-return changeSettings(name, update, topic);
-}
-return getLayoutForChange(name)
-.thenCompose(layout -> scaleSegments(layout.stream(), topic.computeBoundaries(layout.stream().config().routing()), List.of()))
-.thenCompose(ignored -> changeSettings(name, update, topic))
-.thenCompose(layout -> LayoutParts.split(layout.segments()).sendInOrder((index, part) -> scaleSegments(layout.stream(), List.of(), part.stream().map(segment -> segment.range().start()).toList())))
-.thenCompose(ignored -> getLayout(name));
-}
+    /** New partitions first get their segment boundaries, and afterwards new segments, which have the topic's new numbering. */
+    public CompletableFuture<Layout> updateStream(String name, StreamUpdate update, TopicOptions topic) {
+        if (!topic.hasPartitions()) {
+            return changeSettings(name, update, topic);
+        }
+        return getLayoutForChange(name)
+                .thenCompose(layout -> scaleSegments(
+                        layout.stream(),
+                        topic.computeBoundaries(layout.stream().config().routing()),
+                        List.of()))
+                .thenCompose(ignored -> changeSettings(name, update, topic))
+                .thenCompose(layout -> LayoutParts.split(layout.segments())
+                        .sendInOrder((index, part) -> scaleSegments(
+                                layout.stream(),
+                                List.of(),
+                                part.stream()
+                                        .map(segment -> segment.range().start())
+                                        .toList())))
+                .thenCompose(ignored -> getLayout(name));
+    }
 
-private CompletableFuture<Layout> scaleSegments(StreamInfo stream, List<Bytes> splitBoundaries, List<Bytes> movedBoundaries) {
-return cluster.callController(new ScaleStream(createToken(), stream.name(), stream.streamId(), splitBoundaries, List.of(), movedBoundaries), Layout.class);
-}
+    private CompletableFuture<Layout> scaleSegments(
+            StreamInfo stream, List<Bytes> splitBoundaries, List<Bytes> movedBoundaries) {
+        return cluster.callController(
+                new ScaleStream(
+                        createToken(), stream.name(), stream.streamId(), splitBoundaries, List.of(), movedBoundaries),
+                Layout.class);
+    }
 
-private CompletableFuture<Layout> changeSettings(String name, StreamUpdate update, TopicOptions topic) {
-return prepareUpdate(name).thenCompose(prepared -> configureStream(name, prepared, update, topic))
+    private CompletableFuture<Layout> changeSettings(String name, StreamUpdate update, TopicOptions topic) {
+        return prepareUpdate(name)
+                .thenCompose(prepared -> configureStream(name, prepared, update, topic))
                 .thenCompose(layout -> update.retentionMillis() == null && update.retentionBytes() == null
                         ? CompletableFuture.completedFuture(layout)
                         : awaitManifests(layout).thenApply(ignored -> layout));
@@ -134,7 +149,8 @@ return prepareUpdate(name).thenCompose(prepared -> configureStream(name, prepare
     }
 
     /** Repeats the update, with a new lookup, if one with a later lookup has replaced the settings. */
-    private CompletableFuture<Layout> configureStream(String name, UpdatePrepared prepared, StreamUpdate update, TopicOptions topic) {
+    private CompletableFuture<Layout> configureStream(
+            String name, UpdatePrepared prepared, StreamUpdate update, TopicOptions topic) {
         var request = new ConfigureStream(
                 prepared.requestToken(),
                 name,
@@ -146,7 +162,8 @@ return prepareUpdate(name).thenCompose(prepared -> configureStream(name, prepare
                 update.retentionBytes(),
                 update.quotaBytesPerSecond(),
                 update.addedColumns(),
-                update.storage(), topic);
+                update.storage(),
+                topic);
         return cluster.callController(request, Layout.class)
                 .exceptionallyCompose(error -> Failures.unwrapError(error).getCode() == ErrorCode.FENCED
                         // The first id stays, so that the controller refuses to change a recreated stream.
@@ -154,7 +171,9 @@ return prepareUpdate(name).thenCompose(prepared -> configureStream(name, prepare
                                 .thenCompose(next -> configureStream(
                                         name,
                                         new UpdatePrepared(
-                                                next.requestToken(), prepared.streamId(), next.configVersion()), update, topic))
+                                                next.requestToken(), prepared.streamId(), next.configVersion()),
+                                        update,
+                                        topic))
                         : CompletableFuture.failedFuture(error));
     }
 

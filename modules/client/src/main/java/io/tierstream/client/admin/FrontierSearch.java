@@ -1,7 +1,5 @@
 package io.tierstream.client.admin;
 
-import java.util.stream.Stream;
-import io.tierstream.protocol.model.TopicCounts;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.message.RestoreMessage.FindSegmentTails;
@@ -16,6 +14,7 @@ import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
+import io.tierstream.protocol.model.TopicCounts;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Finds the latest layout of a stream whose whole ancestry is in the manifests, which were written at different times. It
@@ -141,17 +141,25 @@ final class FrontierSearch {
     }
 
     /** Returns the time after the last event that the frontier and its ancestors have. */
-long computeEndTime() {
-return tails.values().stream().mapToLong(SegmentTail::lastAppendTimeMicros).reduce(0, Math::max) + 1;
-}
+    long computeEndTime() {
+        return tails.values().stream()
+                        .mapToLong(SegmentTail::lastAppendTimeMicros)
+                        .reduce(0, Math::max)
+                + 1;
+    }
 
-/** Returns the least {@link TopicCounts#getOrigin} of the frontier. For a missing segment, that of any ancestor stands in. */
-long findOldestOrigin() {
-Stream<SegmentTail> candidates = getMissingSegments().isEmpty() ? frontier.values().stream().map(segment -> tails.get(segment.segmentId())) : tails.values().stream();
-return candidates.mapToLong(tail -> TopicCounts.getOrigin(tail.topicCounts())).min().orElse(-1);
-}
+    /** Returns the least {@link TopicCounts#getOrigin} of the frontier. For a missing segment, that of any ancestor stands in. */
+    long findOldestOrigin() {
+        Stream<SegmentTail> candidates = getMissingSegments().isEmpty()
+                ? frontier.values().stream().map(segment -> tails.get(segment.segmentId()))
+                : tails.values().stream();
+        return candidates
+                .mapToLong(tail -> TopicCounts.getOrigin(tail.topicCounts()))
+                .min()
+                .orElse(-1);
+    }
 
-private void fetchTails(List<SegmentInfo> segments, CompletableFuture<Boolean> result) {
+    private void fetchTails(List<SegmentInfo> segments, CompletableFuture<Boolean> result) {
         Map<Integer, List<Long>> idsByContainer = new TreeMap<>();
         for (SegmentInfo segment : segments) {
             if (requestedIds.add(segment.segmentId()) && timesByContainer.containsKey(segment.containerId())) {

@@ -1,10 +1,10 @@
 package io.tierstream.client.admin;
 
-import io.tierstream.protocol.message.ClockMessage;
 import io.tierstream.client.RestoreResult;
 import io.tierstream.client.RestoreResult.RestoredStream;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
+import io.tierstream.protocol.message.ClockMessage;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
 import io.tierstream.protocol.message.Message.Success;
@@ -52,9 +52,8 @@ import java.util.stream.Stream;
 final class RestoreOperation {
     private static final int PARALLEL_STREAM_COUNT = 64;
 
-/** A store with a slower clock can have stamped a lost event this long before the time of a manifest. */
-private static final long MAX_CLOCK_SKEW_MICROS = 2 * ClockMessage.TOLERANCE_MICROS;
-
+    /** A store with a slower clock can have stamped a lost event this long before the time of a manifest. */
+    private static final long MAX_CLOCK_SKEW_MICROS = 2 * ClockMessage.TOLERANCE_MICROS;
 
     private final ClusterClient cluster;
     private final Map<Long, String> existingNamesById;
@@ -70,7 +69,7 @@ private static final long MAX_CLOCK_SKEW_MICROS = 2 * ClockMessage.TOLERANCE_MIC
     private final Map<String, RestoredStream> restoredStreams = new TreeMap<>();
     private final Set<String> omittedNames = new TreeSet<>();
     private long generation;
-private String clusterId = "";
+    private String clusterId = "";
     private List<Integer> manifestContainerIds = List.of();
 
     /** {@code existingStreams} are those of the controller, which an interrupted restore has added. */
@@ -84,9 +83,12 @@ private String clusterId = "";
         long requestToken = cluster.getLoop().getRandom().nextLong();
         return cluster.callController(new GetClusterStatus(), ClusterStatus.class)
                 .thenCompose(status -> {
-clusterId = status.view().clusterId();
-return cluster.callContainer(0, new ClaimBucket(requestToken, status.view().pendingRestore() != null), BucketClaimed.class);
-})
+                    clusterId = status.view().clusterId();
+                    return cluster.callContainer(
+                            0,
+                            new ClaimBucket(requestToken, status.view().pendingRestore() != null),
+                            BucketClaimed.class);
+                })
                 .thenCompose(claim -> {
                     generation = claim.generation();
                     manifestContainerIds = claim.manifestContainerIds();
@@ -185,8 +187,8 @@ return cluster.callContainer(0, new ClaimBucket(requestToken, status.view().pend
 
     private CompletableFuture<Void> addStream(
             StreamInfo lostStream, StreamParts parts, LineageMark start, FrontierSearch search) {
-long completeBeforeMicros = search.computeCompleteTime();
-StreamInfo stream = renumberTopic(lostStream, completeBeforeMicros, search);
+        long completeBeforeMicros = search.computeCompleteTime();
+        StreamInfo stream = renumberTopic(lostStream, completeBeforeMicros, search);
         restoredStreams.put(stream.name(), new RestoredStream(stream.name(), convertTime(completeBeforeMicros)));
         int homeContainerId = parts.findHomeContainerId(start);
         Set<Integer> containerIds = parts.collectContainerIds(start);
@@ -211,15 +213,17 @@ StreamInfo stream = renumberTopic(lostStream, completeBeforeMicros, search);
     }
 
     /** The loss of an event changes the ranks of all later ones, so those get Kafka offsets that no consumer has had. */
-private StreamInfo renumberTopic(StreamInfo stream, long completeBeforeMicros, FrontierSearch search) {
-if (stream.config().isPartitioned()) {
-return stream;
-}
-long lossMicros = Math.min(completeBeforeMicros - MAX_CLOCK_SKEW_MICROS, search.computeEndTime());
-return stream.withSettings(stream.config(), stream.getTopic().withRestore(generation, clusterId, lossMicros, search.findOldestOrigin()));
-}
+    private StreamInfo renumberTopic(StreamInfo stream, long completeBeforeMicros, FrontierSearch search) {
+        if (stream.config().isPartitioned()) {
+            return stream;
+        }
+        long lossMicros = Math.min(completeBeforeMicros - MAX_CLOCK_SKEW_MICROS, search.computeEndTime());
+        return stream.withSettings(
+                stream.config(),
+                stream.getTopic().withRestore(generation, clusterId, lossMicros, search.findOldestOrigin()));
+    }
 
-/** The groups' manifest can be older than an earlier restore, whose rewind is then repeated first. */
+    /** The groups' manifest can be older than an earlier restore, whose rewind is then repeated first. */
     private CompletableFuture<?> rewindGroups(long streamId, int containerId, FrontierSearch search) {
         Map<Long, List<SegmentPosition>> endsByGeneration = new TreeMap<>(search.getEarlierEndPositions());
         endsByGeneration.put(generation, search.getEndPositions());

@@ -1,12 +1,12 @@
 package io.tierstream.client.kafka;
 
-import io.tierstream.client.topic.TimeOffsetReader;
 import io.tierstream.client.KafkaGroupDescription;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.kafka.KafkaLagCounter.GroupOffsets;
 import io.tierstream.client.partition.LayoutCache;
 import io.tierstream.client.partition.PartitionClient;
+import io.tierstream.client.topic.TimeOffsetReader;
 import io.tierstream.protocol.message.TableMessage.FindTables;
 import io.tierstream.protocol.message.TableMessage.FoundTables;
 import io.tierstream.protocol.message.TableMessage.NamedTable;
@@ -60,7 +60,7 @@ public final class KafkaGroupQuery {
     public CompletableFuture<List<KafkaGroupDescription>> describeGroups(String streamName) {
         return cluster.fetchCurrentLayout(streamName, false)
                 .thenCompose(layout -> findGroups(GroupTables.formatKeyPrefix(streamName), Integer.MAX_VALUE));
-}
+    }
 
     /** Describes the first {@code maxGroupCount} groups, once for each of their streams. */
     public CompletableFuture<List<KafkaGroupDescription>> describeAllGroups(int maxGroupCount) {

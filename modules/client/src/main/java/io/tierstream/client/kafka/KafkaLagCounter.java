@@ -1,24 +1,23 @@
 package io.tierstream.client.kafka;
 
-import java.util.function.Function;
-import java.util.function.IntFunction;
-import io.tierstream.client.topic.RangePartition;
-import io.tierstream.client.topic.TopicClient;
-import io.tierstream.protocol.model.SegmentPosition;
-import io.tierstream.client.topic.TimeOffsetReader;
 import io.tierstream.client.KafkaGroupDescription;
 import io.tierstream.client.KafkaGroupDescription.Partition;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.partition.PartitionClient;
 import io.tierstream.client.partition.PartitionClient.Link;
+import io.tierstream.client.topic.RangePartition;
+import io.tierstream.client.topic.TimeOffsetReader;
+import io.tierstream.client.topic.TopicClient;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.Generations;
-import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -72,24 +71,38 @@ final class KafkaLagCounter {
             return CompletableFuture.completedFuture(List.of());
         }
         if (!layout.stream().config().isPartitioned()) {
-return countRangeLags(searchOptions);
-}
-return Futures.collectResults(IntStream.range(0, layout.segments().size()) .mapToObj(this::fetchChain)
+            return countRangeLags(searchOptions);
+        }
+        return Futures.collectResults(IntStream.range(0, layout.segments().size())
+                        .mapToObj(this::fetchChain)
                         .toList())
                 .thenCompose(chains -> TimeOffsetReader.readOffsets(
                                 cluster, searchOptions, listPartlyExpiredSegments(chains), layout.startTimeMicros())
-                        .thenApply(startOffsets -> describeGroups(index -> describeDefaultPartition(index, chains.get(index), startOffsets.offsetsBySegmentId()), commit -> describePartition(commit.partition(), commit.offset(), chains.get(commit.partition()), link -> followsRestore(link, commit) ? 0 : commit.offset()))));
-}
+                        .thenApply(startOffsets -> describeGroups(
+                                index -> describeDefaultPartition(
+                                        index, chains.get(index), startOffsets.offsetsBySegmentId()),
+                                commit -> describePartition(
+                                        commit.partition(),
+                                        commit.offset(),
+                                        chains.get(commit.partition()),
+                                        link -> followsRestore(link, commit) ? 0 : commit.offset()))));
+    }
 
-private CompletableFuture<List<KafkaGroupDescription>> countRangeLags(TimeOffsetReader.Options searchOptions) {
-var client = new TopicClient(cluster, partitions, searchOptions::workers);
-List<RangePartition> ranges = IntStream.range(0, layout.stream().countPartitions()).mapToObj(index -> new RangePartition(client, layout, index)).toList();
-return RangeLag.fetchOffsets(cluster.getLoop(), ranges, this::lacksCommit, searchOptions.deadlineNanos()).thenApply(lags -> describeGroups(index -> lags.get(index).describeDefault(), commit -> lags.get(commit.partition()).describeCommit(commit.offset())));
+    private CompletableFuture<List<KafkaGroupDescription>> countRangeLags(TimeOffsetReader.Options searchOptions) {
+        var client = new TopicClient(cluster, partitions, searchOptions::workers);
+        List<RangePartition> ranges = IntStream.range(0, layout.stream().countPartitions())
+                .mapToObj(index -> new RangePartition(client, layout, index))
+                .toList();
+        return RangeLag.fetchOffsets(cluster.getLoop(), ranges, this::lacksCommit, searchOptions.deadlineNanos())
+                .thenApply(lags -> describeGroups(
+                        index -> lags.get(index).describeDefault(),
+                        commit -> lags.get(commit.partition()).describeCommit(commit.offset())));
     }
 
     private boolean belongsToStream(CommittedOffset commit) {
         return commit.streamId() == layout.stream().streamId()
-                && commit.partition() >= 0 && commit.partition() < layout.stream().countPartitions();
+                && commit.partition() >= 0
+                && commit.partition() < layout.stream().countPartitions();
     }
 
     private List<CommittedOffset> getCommits(int partition) {
@@ -138,20 +151,23 @@ return RangeLag.fetchOffsets(cluster.getLoop(), ranges, this::lacksCommit, searc
         return link.tail().endOffset() > 0 && link.tail().lastAppendTimeMicros() >= layout.startTimeMicros();
     }
 
-    private List<KafkaGroupDescription> describeGroups(IntFunction<Partition> defaultDescriber, Function<CommittedOffset, Partition> commitDescriber) {
-List<Partition> defaults = listPartitionsLackingCommit().mapToObj(defaultDescriber).toList();
-Map<Integer, Partition> defaultsByIndex =
+    private List<KafkaGroupDescription> describeGroups(
+            IntFunction<Partition> defaultDescriber, Function<CommittedOffset, Partition> commitDescriber) {
+        List<Partition> defaults =
+                listPartitionsLackingCommit().mapToObj(defaultDescriber).toList();
+        Map<Integer, Partition> defaultsByIndex =
                 defaults.stream().collect(Collectors.toMap(Partition::index, partition -> partition));
         LagSum defaultSum = LagSum.of(defaults.stream());
         return groups.stream()
                 .map(group -> {
-                    List<Partition> committed = group.offsets().stream()
-                            .map(commitDescriber).toList();
-LagSum replacedSum = LagSum.of(committed.stream()
+                    List<Partition> committed =
+                            group.offsets().stream().map(commitDescriber).toList();
+                    LagSum replacedSum = LagSum.of(committed.stream()
                             .map(partition -> defaultsByIndex.get(partition.index()))
                             .filter(Objects::nonNull));
                     LagSum committedSum = LagSum.of(committed.stream());
-Long lagEventCount = defaultSum.unknownCount + committedSum.unknownCount > replacedSum.unknownCount ? null
+                    Long lagEventCount = defaultSum.unknownCount + committedSum.unknownCount > replacedSum.unknownCount
+                            ? null
                             : defaultSum.eventCount - replacedSum.eventCount + committedSum.eventCount;
                     return new KafkaGroupDescription(
                             layout.stream().name(),
@@ -165,7 +181,7 @@ Long lagEventCount = defaultSum.unknownCount + committedSum.unknownCount > repla
     }
 
     /** {@code startOffsets} has the first retained offset within a segment, by segment id. */
-private Partition describeDefaultPartition(int index, List<Link> chain, Map<Long, Long> startOffsets) {
+    private Partition describeDefaultPartition(int index, List<Link> chain, Map<Long, Long> startOffsets) {
         if (chain.stream()
                 .anyMatch(link -> isPartlyExpired(link)
                         && !startOffsets.containsKey(link.segment().segmentId()))) {

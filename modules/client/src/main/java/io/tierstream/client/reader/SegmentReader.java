@@ -318,12 +318,12 @@ public final class SegmentReader {
     }
 
     /** Returns false if the next events of a started segment may wait for the release of delivered ones. */
-public boolean isReceiving(long segmentId) {
-SegmentCursor cursor = cursors.get(segmentId);
-return cursor == null || isReceiving(cursor);
-}
+    public boolean isReceiving(long segmentId) {
+        SegmentCursor cursor = cursors.get(segmentId);
+        return cursor == null || isReceiving(cursor);
+    }
 
-/** Returns false if the next events of {@code cursor} may wait for the release of delivered ones. */
+    /** Returns false if the next events of {@code cursor} may wait for the release of delivered ones. */
     private boolean isReceiving(SegmentCursor cursor) {
         return slices.isReading(cursor)
                 ? slices.isActive()

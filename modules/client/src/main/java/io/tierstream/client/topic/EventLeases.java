@@ -1,9 +1,10 @@
 package io.tierstream.client.topic;
 
+import io.tierstream.client.reader.EventBatch;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import io.tierstream.client.reader.EventBatch;
 import java.util.function.LongConsumer;
+
 /**
  * The memory of the events that one partition has received and not passed on. Events own their arrays, so the leases are released in the
  * order of their arrival, whichever events have left. Confined to its event loop.

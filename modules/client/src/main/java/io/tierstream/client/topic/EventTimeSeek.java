@@ -1,23 +1,24 @@
 package io.tierstream.client.topic;
 
-import java.time.temporal.ChronoUnit;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
 import io.tierstream.client.Event;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.cluster.SegmentMap;
 import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.EventFilter;
-import java.time.Instant;
+import io.tierstream.client.reader.SegmentReader;
+import io.tierstream.client.reader.StreamCut;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
-import java.util.List;
-import io.tierstream.client.ReaderOptions;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.SegmentFrontier;
 import io.tierstream.protocol.model.SegmentInfo;
-import io.tierstream.client.cluster.SegmentMap;
-import io.tierstream.client.reader.SegmentReader;
-import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
-import io.tierstream.client.reader.StreamCut;
 import io.tierstream.protocol.model.TierstreamException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
 /**
  * Finds the earliest append time, before a limit, of a partition's events whose event time is at or after that limit. It reads only the
  * slices whose event times can match. Confined to its cluster client's loop.
@@ -37,23 +38,33 @@ final class EventTimeSeek implements SegmentReader.Listener {
                 .withToTime(limit)
                 .withEventTimes(limit, null);
         TopicClient client = partition.getClient();
-        this.reader = new SegmentReader(client.getCluster(), client.createWorkers(), new EventFilter(options, Routing.PARTITIONED), BUFFER_BYTES, this);
+        this.reader = new SegmentReader(
+                client.getCluster(),
+                client.createWorkers(),
+                new EventFilter(options, Routing.PARTITIONED),
+                BUFFER_BYTES,
+                this);
         this.frontier = new SegmentFrontier(partition.getRange(), start.segments());
         this.earliestMicros = limitMicros;
         this.result = result;
     }
 
     /** Completes {@code result} with that time, or with {@code limitMicros}. It stops when another caller completes {@code result}. */
-    static void findAppendTime(RangePartition partition, Layout start, TimeRank tails, long limitMicros, CompletableFuture<Long> result) {
+    static void findAppendTime(
+            RangePartition partition, Layout start, TimeRank tails, long limitMicros, CompletableFuture<Long> result) {
         if (limitMicros <= Math.max(start.startTimeMicros(), 0)) {
             result.complete(limitMicros);
             return;
         }
         var seek = new EventTimeSeek(partition, start, limitMicros, result);
         seek.reader.limitTo(new StreamCut(
-                SegmentMap.ofOverlapping(tails.members().stream().map(member -> member.link().segment()).toList()),
+                SegmentMap.ofOverlapping(tails.members().stream()
+                        .map(member -> member.link().segment())
+                        .toList()),
                 partition.getRange(),
-                tails.members().stream().map(member -> member.link().tail()).collect(Collectors.toMap(SegmentTail::segmentId, tail -> tail))));
+                tails.members().stream()
+                        .map(member -> member.link().tail())
+                        .collect(Collectors.toMap(SegmentTail::segmentId, tail -> tail))));
         seek.startSegments(seek.frontier.getSegments());
         result.whenComplete((timeMicros, error) -> seek.reader.close());
     }

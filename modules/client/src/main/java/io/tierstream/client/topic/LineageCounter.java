@@ -1,35 +1,36 @@
 package io.tierstream.client.topic;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.partition.PartitionClient.Link;
+import io.tierstream.client.topic.TimeRank.Member;
 import io.tierstream.protocol.message.SegmentMessage.FindTimeOffsets;
 import io.tierstream.protocol.message.SegmentMessage.OffsetBounds;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.message.SegmentMessage.TimeOffsets;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.Topic.Numbering;
+import io.tierstream.protocol.model.TopicCounts;
+import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import io.tierstream.protocol.model.ErrorCode;
-import io.tierstream.protocol.runtime.EventLoop;
-import io.tierstream.client.cluster.Futures;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.stream.IntStream;
-import io.tierstream.protocol.model.KeyRange;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
-import io.tierstream.protocol.model.SegmentInfo;
-import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import java.util.Set;
-import io.tierstream.protocol.model.StreamInfo;
-import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.model.TopicCounts;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import static java.util.Objects.requireNonNull;
-import io.tierstream.client.partition.PartitionClient.Link;
-import io.tierstream.client.topic.TimeRank.Member;
-import io.tierstream.protocol.model.Topic.Numbering;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the events of one partition before an append time, from the {@link TopicCounts} of the segments around that time. It keeps the
@@ -43,7 +44,8 @@ final class LineageCounter {
     private final Map<Long, KnownTail> tailsBySegmentId = new HashMap<>();
 
     /** No event after {@code link}'s tail precedes {@code watermarkMicros}. {@code earlier} is the previous answer, if there was one. */
-    private record KnownTail(Link link, long watermarkMicros, @Nullable SegmentTail earlier) {}
+    private record KnownTail(
+            Link link, long watermarkMicros, @Nullable SegmentTail earlier) {}
 
     LineageCounter(TopicClient client, StreamInfo stream, int partition) {
         this.client = client;
@@ -59,7 +61,8 @@ final class LineageCounter {
                         .filter(segment -> !tailsBySegmentId.containsKey(segment.segmentId()))
                         .map(this::fetchTail)
                         .toList())
-                .thenApply(ignored -> selected.stream().mapToLong(this::getOrigin).max().orElseThrow());
+                .thenApply(ignored ->
+                        selected.stream().mapToLong(this::getOrigin).max().orElseThrow());
     }
 
     /**
@@ -76,7 +79,9 @@ final class LineageCounter {
     }
 
     private List<SegmentInfo> selectOverlapping(List<SegmentInfo> segments) {
-        return segments.stream().filter(segment -> segment.range().overlaps(range)).toList();
+        return segments.stream()
+                .filter(segment -> segment.range().overlaps(range))
+                .toList();
     }
 
     private CompletableFuture<Void> fetchTail(SegmentInfo segment) {
@@ -90,13 +95,15 @@ final class LineageCounter {
     }
 
     private void putTail(Link link, long watermarkMicros) {
-        if (TopicCounts.getOrigin(link.tail().topicCounts()) > stream.getTopic().getLastNumbering().originOffset()) {
+        if (TopicCounts.getOrigin(link.tail().topicCounts())
+                > stream.getTopic().getLastNumbering().originOffset()) {
             throw new TierstreamException(
                     ErrorCode.UNAVAILABLE, "the partitions of stream='%s' have changed".formatted(stream.name()));
         }
         KnownTail previous = tailsBySegmentId.get(link.segment().segmentId());
         tailsBySegmentId.put(
-                link.segment().segmentId(), new KnownTail(link, watermarkMicros, previous == null ? null : previous.link.tail()));
+                link.segment().segmentId(),
+                new KnownTail(link, watermarkMicros, previous == null ? null : previous.link.tail()));
     }
 
     private KnownTail getKnownTail(SegmentInfo segment) {
@@ -121,7 +128,8 @@ final class LineageCounter {
         final CompletableFuture<TimeRank> result = new CompletableFuture<>();
         final Set<SegmentInfo> segments = new LinkedHashSet<>();
         final NavigableSet<SegmentInfo> leaves = new TreeSet<>(
-                Comparator.comparing((SegmentInfo segment) -> segment.range().start()).thenComparingLong(SegmentInfo::segmentId));
+                Comparator.comparing((SegmentInfo segment) -> segment.range().start())
+                        .thenComparingLong(SegmentInfo::segmentId));
 
         Walk(Numbering numbering, long timeMicros) {
             this.numbering = numbering;
@@ -146,7 +154,9 @@ final class LineageCounter {
                         requests.add(fetchTail(leaf));
                     } else if (!isActive(leaf)
                             && isCounted(leaf)
-                            && (isBeforeTime(leaf) || superseded.contains(leaf) || getOrigin(leaf) < numbering.originOffset())) {
+                            && (isBeforeTime(leaf)
+                                    || superseded.contains(leaf)
+                                    || getOrigin(leaf) < numbering.originOffset())) {
                         leaves.remove(leaf);
                         selectOverlapping(getTail(leaf).successors()).stream()
                                 .filter(successor -> successor.range().overlaps(leaf.range()))
@@ -157,14 +167,24 @@ final class LineageCounter {
             }
             if (requests.isEmpty() && leaves.size() > 1 && timeMicros != Long.MAX_VALUE) {
                 leaves.stream()
-                        .filter(leaf -> isCounted(leaf) && isBeforeTime(leaf) && getKnownTail(leaf).watermarkMicros < timeMicros)
+                        .filter(leaf -> isCounted(leaf)
+                                && isBeforeTime(leaf)
+                                && getKnownTail(leaf).watermarkMicros < timeMicros)
                         .forEach(leaf -> requests.add(fetchWatermark(leaf, timeMicros)));
             }
             EventLoop loop = client.getCluster().getLoop();
             if (requests.isEmpty()) {
-                Futures.handleOutcome(loop, fetchBounds(), bounds -> result.complete(createRank(bounds)), result::completeExceptionally);
+                Futures.handleOutcome(
+                        loop,
+                        fetchBounds(),
+                        bounds -> result.complete(createRank(bounds)),
+                        result::completeExceptionally);
             } else {
-                Futures.handleOutcome(loop, Futures.collectResults(requests), ignored -> expandLeaves(), result::completeExceptionally);
+                Futures.handleOutcome(
+                        loop,
+                        Futures.collectResults(requests),
+                        ignored -> expandLeaves(),
+                        result::completeExceptionally);
             }
         }
 
@@ -209,7 +229,9 @@ final class LineageCounter {
             for (SegmentInfo segment : segments) {
                 Long offset = findExactOffset(segment);
                 if (offset == null) {
-                    idsByContainer.computeIfAbsent(segment.containerId(), id -> new ArrayList<>()).add(segment.segmentId());
+                    idsByContainer
+                            .computeIfAbsent(segment.containerId(), id -> new ArrayList<>())
+                            .add(segment.segmentId());
                 } else {
                     boundsBySegmentId.put(segment.segmentId(), new OffsetBounds(offset, offset));
                 }
@@ -218,7 +240,8 @@ final class LineageCounter {
             idsByContainer.forEach((containerId, ids) -> calls.add(client.getCluster()
                     .callContainer(containerId, new FindTimeOffsets(ids, timeMicros), TimeOffsets.class)
                     .thenAccept(answer -> IntStream.range(0, ids.size())
-                            .forEach(index -> boundsBySegmentId.put(ids.get(index), answer.bounds().get(index))))));
+                            .forEach(index -> boundsBySegmentId.put(
+                                    ids.get(index), answer.bounds().get(index))))));
             return Futures.collectResults(calls).thenApply(ignored -> boundsBySegmentId);
         }
 
@@ -231,7 +254,11 @@ final class LineageCounter {
                     baseOffset += hasCountedHeir(segment)
                             ? -tail.endOffset()
                             : TopicCounts.getBaseCount(
-                                    tail.topicCounts(), numbering.originOffset(), stream.getTopic(), segment.range(), partition);
+                                    tail.topicCounts(),
+                                    numbering.originOffset(),
+                                    stream.getTopic(),
+                                    segment.range(),
+                                    partition);
                 }
                 OffsetBounds bounds = requireNonNull(boundsBySegmentId.get(segment.segmentId()));
                 if (leaves.contains(segment) || !isBeforeTime(segment)) {
@@ -246,7 +273,8 @@ final class LineageCounter {
         private boolean hasCountedHeir(SegmentInfo segment) {
             return !leaves.contains(segment)
                     && getTail(segment).successors().stream()
-                            .anyMatch(successor -> TopicCounts.isHeir(successor.range(), segment.range(), range) && isCounted(successor));
+                            .anyMatch(successor -> TopicCounts.isHeir(successor.range(), segment.range(), range)
+                                    && isCounted(successor));
         }
 
         /** The container's bounds can span a whole window, and the tails are closer to a recent time. */

@@ -2,6 +2,7 @@ package io.tierstream.client.topic;
 
 import io.tierstream.client.Event;
 import io.tierstream.protocol.model.TierstreamException;
+
 /** Receives the events of one partition, with their Kafka offsets. Called on the loop. */
 public interface PartitionListener {
     /** Returns the leases to which the reader adds. The listener releases one event for each that it has received. */

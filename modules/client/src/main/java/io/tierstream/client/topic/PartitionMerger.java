@@ -1,29 +1,30 @@
 package io.tierstream.client.topic;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
-import io.tierstream.protocol.model.ErrorCode;
+import static java.util.Objects.requireNonNull;
+
 import io.tierstream.client.Event;
-import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.event.Header;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import io.tierstream.protocol.model.SegmentFrontier;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
-import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.model.TierstreamException;
-import java.util.concurrent.TimeUnit;
-import static java.util.Objects.requireNonNull;
 import io.tierstream.protocol.model.Topic.Numbering;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one partition of an ordered or hashed stream in the order of its {@link Topic}. It passes an event on once every other unfinished
@@ -59,7 +60,7 @@ public final class PartitionMerger implements SegmentFeed.Sink {
     private long maxReceivedMicros = Long.MIN_VALUE;
     private long progressNanos;
     private boolean mergeScheduled;
-private boolean creditCheckScheduled;
+    private boolean creditCheckScheduled;
     private boolean closed;
 
     /** A segment that is being read. */
@@ -90,7 +91,6 @@ private boolean creditCheckScheduled;
             this.segment = segment;
             this.spansPartitions = spansPartitions;
             this.receivedOffset = offset;
-            
         }
 
         long computeKeyMicros() {
@@ -102,7 +102,8 @@ private boolean creditCheckScheduled;
     }
 
     /** Starts at {@code cut}, and skips the events before {@code startOffset}. It does not call {@code listener} yet. */
-    public PartitionMerger(RangePartition partition, RankCut cut, long startOffset, SegmentFeed feed, PartitionListener listener) {
+    public PartitionMerger(
+            RangePartition partition, RankCut cut, long startOffset, SegmentFeed feed, PartitionListener listener) {
         this.partition = partition.reopen();
         this.client = partition.getClient();
         this.loop = client.getCluster().getLoop();
@@ -156,15 +157,16 @@ private boolean creditCheckScheduled;
     public void onSegmentEnd(SegmentInfo segment, List<SegmentInfo> successors) {
         if (successors.isEmpty()) {
             onFailure(partition.getStream().createDeletedException(), true);
-        return;
-}
-Source source = requireNonNull(sourcesById.get(segment.segmentId()));
-source.successors = successors;
-if (source.events.isEmpty()) { // Behind an idle segment it would never be first, and hide its successors' events.
-sourcesByKey.remove(source);
-finishSource(source, successors);
-}
-mergeEvents();
+            return;
+        }
+        Source source = requireNonNull(sourcesById.get(segment.segmentId()));
+        source.successors = successors;
+        if (source.events
+                .isEmpty()) { // Behind an idle segment it would never be first, and hide its successors' events.
+            sourcesByKey.remove(source);
+            finishSource(source, successors);
+        }
+        mergeEvents();
     }
 
     @Override
@@ -181,7 +183,8 @@ mergeEvents();
         endMicros = partition.getStream().getTopic().getEndMicros(numbering);
         nextOffset = cut.offset();
         savedOffset = nextOffset;
-        var started = new SegmentFrontier(range, cut.positions().stream().map(SegmentPosition::segment).toList());
+        var started = new SegmentFrontier(
+                range, cut.positions().stream().map(SegmentPosition::segment).toList());
         cut.positions().stream()
                 .filter(position -> started.isReadable(position.segment()))
                 .forEach(position -> addSource(position.segment(), position.offset()));
@@ -233,7 +236,9 @@ mergeEvents();
             }
         }
         if (sourcesByKey.element().keyMicros >= endMicros) {
-            skippedCount += sourcesById.values().stream().mapToInt(source -> source.events.size()).sum();
+            skippedCount += sourcesById.values().stream()
+                    .mapToInt(source -> source.events.size())
+                    .sum();
             startNextNumbering();
         } else {
             controlSources();
@@ -269,13 +274,14 @@ mergeEvents();
     }
 
     private boolean containsKey(byte @Nullable [] key) {
-        return range.contains(partition.getStream().config().routing().getRoutingBytes(key == null ? new byte[0] : key));
+        return range.contains(
+                partition.getStream().config().routing().getRoutingBytes(key == null ? new byte[0] : key));
     }
 
     private void finishSource(Source source, List<SegmentInfo> successors) {
         sourcesById.remove(source.segment.segmentId());
         feed.addMergeUsage(0, -1);
-        
+
         frontier.finishSegment(source.segment, successors).stream()
                 .filter(frontier::isReadable)
                 .forEach(successor -> addSource(successor, 0));
@@ -285,7 +291,9 @@ mergeEvents();
     private void controlSources() {
         long shareBytes = feed.getMergeShareBytes();
         long neededMicros = endMicros == Long.MAX_VALUE ? maxReceivedMicros + 1 : endMicros;
-        long waitingCount = sourcesById.values().stream().filter(source -> !source.events.isEmpty()).count();
+        long waitingCount = sourcesById.values().stream()
+                .filter(source -> !source.events.isEmpty())
+                .count();
         for (Source source : sourcesById.values()) {
             if (source.successors != null) {
                 continue;
@@ -391,10 +399,15 @@ mergeEvents();
             List<SegmentPosition> positions = frontier.getSegments().stream()
                     .map(segment -> {
                         Source source = sourcesById.get(segment.segmentId());
-                        return new SegmentPosition(segment, source == null ? 0 : source.receivedOffset - source.events.size());
+                        return new SegmentPosition(
+                                segment, source == null ? 0 : source.receivedOffset - source.events.size());
                     })
                     .toList();
-            client.getRecentCuts().addCut(partition.getStream().streamId(), partition.getIndex(), new RankCut(numbering, nextOffset, positions));
+            client.getRecentCuts()
+                    .addCut(
+                            partition.getStream().streamId(),
+                            partition.getIndex(),
+                            new RankCut(numbering, nextOffset, positions));
         }
     }
 
@@ -415,6 +428,11 @@ mergeEvents();
         return new TierstreamException(
                 ErrorCode.DATA_CORRUPT,
                 "segmentId=%d continued at offset=%d with appendTimeMicros=%d, expected offset=%d and at least %d"
-                        .formatted(event.segmentId(), event.offset(), event.appendTimeMicros(), source.receivedOffset - 1, source.boundMicros));
+                        .formatted(
+                                event.segmentId(),
+                                event.offset(),
+                                event.appendTimeMicros(),
+                                source.receivedOffset - 1,
+                                source.boundMicros));
     }
 }

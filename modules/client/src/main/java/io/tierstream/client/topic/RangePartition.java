@@ -1,21 +1,22 @@
 package io.tierstream.client.topic;
 
-import java.util.concurrent.CompletableFuture;
-import io.tierstream.protocol.model.KeyRange;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tierstream.client.cluster.StreamStarts;
+import io.tierstream.client.topic.TimeRank.Member;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
-import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.model.StreamInfo;
-import io.tierstream.client.cluster.StreamStarts;
-import java.util.concurrent.TimeUnit;
 import io.tierstream.protocol.model.Topic;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import io.tierstream.client.topic.TimeRank.Member;
 import io.tierstream.protocol.model.Topic.Numbering;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds positions in one partition of an ordered or hashed stream. An object serves one request, since it keeps the tails that it has
@@ -77,11 +78,12 @@ public final class RangePartition {
     }
 
     /** Returns whether the first offset is 0, so that {@link #findStart} is not needed for it. */
-public boolean isStartingAtZero() {
-return latest.startTimeMicros() == Long.MIN_VALUE && topic.getLastNumbering().originOffset() == 0;
-}
+    public boolean isStartingAtZero() {
+        return latest.startTimeMicros() == Long.MIN_VALUE
+                && topic.getLastNumbering().originOffset() == 0;
+    }
 
-/** Returns the position at which new readers begin. */
+    /** Returns the position at which new readers begin. */
     public CompletableFuture<RankCut> findStart() {
         return findTime(Long.MIN_VALUE);
     }
@@ -89,15 +91,18 @@ return latest.startTimeMicros() == Long.MIN_VALUE && topic.getLastNumbering().or
     /** Returns the position of the first event from {@code timeMicros} on that new readers get, or else the end. */
     public CompletableFuture<RankCut> findTime(long timeMicros) {
         return fetchStart().thenCompose(first -> findRetainedTime(Math.max(timeMicros, first.startTimeMicros())));
-}
+    }
 
-/** Like {@link #findTime}, for a reader that may still read the events before the start time until they expire. */
-CompletableFuture<RankCut> findRetainedTime(long timeMicros) {
-return fetchStart().thenCompose(first -> findTails().thenCompose(end -> { long fromMicros = Math.max(timeMicros, first.expiryTimeMicros());
-            return fromMicros >= getEndMicros(end)
-                    ? findEnd()
-                    : findRank(topic.findNumberingAt(fromMicros), fromMicros, null).thenCompose(this::readCut);
-        }));
+    /** Like {@link #findTime}, for a reader that may still read the events before the start time until they expire. */
+    CompletableFuture<RankCut> findRetainedTime(long timeMicros) {
+        return fetchStart()
+                .thenCompose(first -> findTails().thenCompose(end -> {
+                    long fromMicros = Math.max(timeMicros, first.expiryTimeMicros());
+                    return fromMicros >= getEndMicros(end)
+                            ? findEnd()
+                            : findRank(topic.findNumberingAt(fromMicros), fromMicros, null)
+                                    .thenCompose(this::readCut);
+                }));
     }
 
     /**
@@ -147,12 +152,17 @@ return fetchStart().thenCompose(first -> findTails().thenCompose(end -> { long f
     }
 
     private CompletableFuture<TimeRank> findEndRank() {
-        return findTails().thenCompose(end -> counter.findRank(topic.getLastNumbering(), getEndMicros(end), getSegments(end)));
+        return findTails()
+                .thenCompose(end -> counter.findRank(topic.getLastNumbering(), getEndMicros(end), getSegments(end)));
     }
 
     /** A successor's last append time starts at its parents', so the active segments bound all events. */
     private static long getEndMicros(TimeRank tails) {
-        return tails.members().stream().mapToLong(member -> member.link().tail().lastAppendTimeMicros()).max().orElseThrow() + 1;
+        return tails.members().stream()
+                        .mapToLong(member -> member.link().tail().lastAppendTimeMicros())
+                        .max()
+                        .orElseThrow()
+                + 1;
     }
 
     private static List<SegmentInfo> getSegments(TimeRank rank) {
@@ -168,14 +178,18 @@ return fetchStart().thenCompose(first -> findTails().thenCompose(end -> { long f
             long endMicros = topic.getEndMicros(numbering);
             if (endMicros == Long.MAX_VALUE) {
                 return findEndRank()
-                        .thenCompose(end -> offset > end.getMaxOffset() ? completedFuture(Optional.empty()) : searchFromStart(first, offset, end));
+                        .thenCompose(end -> offset > end.getMaxOffset()
+                                ? completedFuture(Optional.empty())
+                                : searchFromStart(first, offset, end));
             }
             if (endMicros == numbering.fromMicros()) {
-return findRetainedTime(endMicros).thenApply(Optional::of);
-}
-return findRank(numbering, endMicros, null) .thenCompose(end -> readCut(end).thenCompose(cut -> offset >= cut.offset()
-                            ? findRetainedTime(endMicros).thenApply(Optional::of)
-                            : searchFromStart(first, offset, end)));
+                return findRetainedTime(endMicros).thenApply(Optional::of);
+            }
+            return findRank(numbering, endMicros, null)
+                    .thenCompose(end -> readCut(end)
+                            .thenCompose(cut -> offset >= cut.offset()
+                                    ? findRetainedTime(endMicros).thenApply(Optional::of)
+                                    : searchFromStart(first, offset, end)));
         });
     }
 
@@ -183,7 +197,8 @@ return findRank(numbering, endMicros, null) .thenCompose(end -> readCut(end).the
         long fromMicros = Math.max(high.numbering().fromMicros(), first.expiryTimeMicros());
         return (offset >= high.getMaxOffset() || fromMicros >= high.timeMicros()
                         ? completedFuture(high)
-                        : findRank(high.numbering(), fromMicros, null).thenCompose(low -> narrowRank(offset, low, high, true)))
+                        : findRank(high.numbering(), fromMicros, null)
+                                .thenCompose(low -> narrowRank(offset, low, high, true)))
                 .thenCompose(low -> {
                     RankCut direct = offset < low.getMaxOffset() ? null : findInOnlySegment(low, offset);
                     return direct == null ? readCut(low) : completedFuture(direct);
@@ -201,9 +216,11 @@ return findRank(numbering, endMicros, null) .thenCompose(end -> readCut(end).the
             return completedFuture(low);
         }
         double fraction = interpolate
-                ? (double) (offset - low.getMaxOffset() - (uncertainty + MAX_SKIPPED_EVENT_COUNT) / 2) / (high.getMaxOffset() - low.getMaxOffset())
+                ? (double) (offset - low.getMaxOffset() - (uncertainty + MAX_SKIPPED_EVENT_COUNT) / 2)
+                        / (high.getMaxOffset() - low.getMaxOffset())
                 : 0.5;
-        long timeMicros = Math.max(lowMicros + (long) (fraction * (high.timeMicros() - lowMicros)), low.timeMicros() + 1);
+        long timeMicros =
+                Math.max(lowMicros + (long) (fraction * (high.timeMicros() - lowMicros)), low.timeMicros() + 1);
         return findRank(low.numbering(), timeMicros, low)
                 .thenCompose(rank -> rank.getMaxOffset() <= offset
                         ? narrowRank(offset, rank, high, !interpolate)
@@ -214,8 +231,13 @@ return findRank(numbering, endMicros, null) .thenCompose(end -> readCut(end).the
     private static @Nullable RankCut findInOnlySegment(TimeRank rank, long offset) {
         Member member = rank.members().get(0);
         long segmentOffset = offset - rank.baseOffset();
-        return rank.members().size() == 1 && segmentOffset >= 0 && segmentOffset <= member.link().tail().endOffset()
-                ? new RankCut(rank.numbering(), offset, List.of(new SegmentPosition(member.link().segment(), segmentOffset)))
+        return rank.members().size() == 1
+                        && segmentOffset >= 0
+                        && segmentOffset <= member.link().tail().endOffset()
+                ? new RankCut(
+                        rank.numbering(),
+                        offset,
+                        List.of(new SegmentPosition(member.link().segment(), segmentOffset)))
                 : null;
     }
 
@@ -230,30 +252,47 @@ return findRank(numbering, endMicros, null) .thenCompose(end -> readCut(end).the
 
     /** Returns segments from which the events from {@code timeMicros} on are reached. */
     private CompletableFuture<List<SegmentInfo>> findSegments(Numbering numbering, long timeMicros) {
-        return findTails().thenCompose(end -> fetchStart().thenCompose(first -> {
-            CompletableFuture<List<SegmentInfo>> candidates = end.members().stream().allMatch(member -> hasStartedBefore(member.link().tail(), timeMicros))
-                    ? completedFuture(getSegments(end))
-                    : StreamStarts.seekTime(client.getCluster(), first, timeMicros == 1 ? Long.MIN_VALUE : timeMicros).thenApply(Layout::segments);
-            return candidates.thenCompose(segments -> counter.findLatestOrigin(segments)
-                    .thenApply(originOffset -> originOffset > numbering.originOffset() ? first.segments() : segments));
-        }));
+        return findTails()
+                .thenCompose(end -> fetchStart().thenCompose(first -> {
+                    CompletableFuture<List<SegmentInfo>> candidates = end.members().stream()
+                                    .allMatch(member ->
+                                            hasStartedBefore(member.link().tail(), timeMicros))
+                            ? completedFuture(getSegments(end))
+                            : StreamStarts.seekTime(
+                                            client.getCluster(), first, timeMicros == 1 ? Long.MIN_VALUE : timeMicros)
+                                    .thenApply(Layout::segments);
+                    return candidates.thenCompose(segments -> counter.findLatestOrigin(segments)
+                            .thenApply(originOffset ->
+                                    originOffset > numbering.originOffset() ? first.segments() : segments));
+                }));
     }
 
     /** Returns true only if all events of the segment's ancestors precede {@code timeMicros}. */
     private static boolean hasStartedBefore(SegmentTail tail, long timeMicros) {
         long firstMicros = tail.usage().firstAppendTimeMicros();
-        return tail.lastAppendTimeMicros() < timeMicros || (tail.endOffset() > 0 && firstMicros > 0 && firstMicros < timeMicros);
+        return tail.lastAppendTimeMicros() < timeMicros
+                || (tail.endOffset() > 0 && firstMicros > 0 && firstMicros < timeMicros);
     }
 
     /** Reads one event of each segment whose position the metadata does not show. */
     private CompletableFuture<RankCut> readCut(TimeRank rank) {
-        List<SegmentPosition> inexact = rank.members().stream().filter(member -> !member.isExact()).map(Member::getMinPosition).toList();
+        List<SegmentPosition> inexact = rank.members().stream()
+                .filter(member -> !member.isExact())
+                .map(Member::getMinPosition)
+                .toList();
         return client.readTimeOffsets(inexact, rank.timeMicros()).thenApply(offsets -> {
             List<SegmentPosition> positions = rank.members().stream()
                     .map(Member::getMinPosition)
-                    .map(position -> new SegmentPosition(position.segment(), offsets.getOrDefault(position.getSegmentId(), position.offset())))
+                    .map(position -> new SegmentPosition(
+                            position.segment(), offsets.getOrDefault(position.getSegmentId(), position.offset())))
                     .toList();
-            var cut = new RankCut(rank.numbering(), rank.baseOffset() + positions.stream().mapToLong(SegmentPosition::offset).sum(), positions);
+            var cut = new RankCut(
+                    rank.numbering(),
+                    rank.baseOffset()
+                            + positions.stream()
+                                    .mapToLong(SegmentPosition::offset)
+                                    .sum(),
+                    positions);
             client.getRecentCuts().addCut(getStream().streamId(), index, cut);
             return cut;
         });

@@ -1,8 +1,8 @@
 package io.tierstream.client.topic;
 
-import java.util.List;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.Topic.Numbering;
+import java.util.List;
 
 /**
  * A position in a partition of an ordered or hashed stream: the end of a prefix of its order.

@@ -1,25 +1,27 @@
 package io.tierstream.client.topic;
 
-import java.util.ArrayList;
-import io.tierstream.client.cluster.ClusterClient;
+import static java.util.Objects.requireNonNull;
+
 import io.tierstream.client.Event;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.EventFilter;
-import java.util.concurrent.Executor;
-import java.util.function.IntFunction;
+import io.tierstream.client.reader.SegmentReader;
+import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tierstream.client.ReaderOptions;
-import io.tierstream.protocol.model.Routing;
-import io.tierstream.protocol.model.SegmentInfo;
-import io.tierstream.client.reader.SegmentReader;
 import java.util.Set;
-import io.tierstream.protocol.model.TierstreamException;
-import static java.util.Objects.requireNonNull;
+import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Reads the segments of several partitions through one {@link SegmentReader}, so that they share its connections and its buffer. A segment
  * that several of them need is read once for each, through further readers. Confined to its cluster client's loop.
@@ -53,7 +55,11 @@ public final class SegmentFeed {
      * @param memoryListener receives each change of the bytes that the sinks hold
      * @param mergeBudgetBytes for the events that wait for those of other segments
      */
-    public SegmentFeed(ClusterClient cluster, IntFunction<Executor> workerFactory, LongConsumer memoryListener, long mergeBudgetBytes) {
+    public SegmentFeed(
+            ClusterClient cluster,
+            IntFunction<Executor> workerFactory,
+            LongConsumer memoryListener,
+            long mergeBudgetBytes) {
         this.cluster = cluster;
         this.workerFactory = workerFactory;
         this.memoryListener = memoryListener;
@@ -115,7 +121,12 @@ public final class SegmentFeed {
 
         void startSegment(Sink sink, SegmentInfo segment, long offset) {
             if (reader == null) {
-                reader = new SegmentReader(cluster, workers, new EventFilter(ReaderOptions.DEFAULT, Routing.PARTITIONED), BUFFER_BYTES, this);
+                reader = new SegmentReader(
+                        cluster,
+                        workers,
+                        new EventFilter(ReaderOptions.DEFAULT, Routing.PARTITIONED),
+                        BUFFER_BYTES,
+                        this);
             }
             sinks.put(segment.segmentId(), sink);
             reader.startSegment(segment, offset);

@@ -1,7 +1,5 @@
 package io.tierstream.client.topic;
 
-import org.jspecify.annotations.Nullable;
-import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.client.Event;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.ClusterClient;
@@ -10,6 +8,7 @@ import io.tierstream.client.reader.EventFilter;
 import io.tierstream.client.reader.SegmentReader;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Timer;
 import java.time.Instant;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the first event of segments from an append time on. Confined to its cluster client's loop. */
 public final class TimeOffsetReader implements SegmentReader.Listener {
@@ -31,9 +31,10 @@ public final class TimeOffsetReader implements SegmentReader.Listener {
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
     /** {@code failure} is that of the reader, if it has had one. */
-public record Result(Map<Long, Long> offsetsBySegmentId, @Nullable TierstreamException failure) {}
+    public record Result(
+            Map<Long, Long> offsetsBySegmentId, @Nullable TierstreamException failure) {}
 
-/** {@code memoryMeter} receives the size of the buffer. */
+    /** {@code memoryMeter} receives the size of the buffer. */
     public record Options(Executor workers, long deadlineNanos, LongConsumer memoryMeter) {}
 
     private TimeOffsetReader(ClusterClient cluster, Executor workers, long startMicros) {
@@ -79,7 +80,7 @@ public record Result(Map<Long, Long> offsetsBySegmentId, @Nullable TierstreamExc
 
     @Override
     public void onFailure(TierstreamException error) {
-result.complete(new Result(offsetsBySegmentId, error));
+        result.complete(new Result(offsetsBySegmentId, error));
     }
 
     private void completeIfDone() {

@@ -1,10 +1,10 @@
 package io.tierstream.client.topic;
 
-import io.tierstream.protocol.message.SegmentMessage.OffsetBounds;
-import java.util.List;
-import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.client.partition.PartitionClient.Link;
+import io.tierstream.protocol.message.SegmentMessage.OffsetBounds;
+import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.Topic.Numbering;
+import java.util.List;
 
 /**
  * What the containers' metadata shows of the position of an append time in a partition.
@@ -25,11 +25,17 @@ record TimeRank(Numbering numbering, long timeMicros, long baseOffset, List<Memb
     }
 
     long getMinOffset() {
-        return baseOffset + members.stream().mapToLong(member -> member.bounds.minOffset()).sum();
+        return baseOffset
+                + members.stream()
+                        .mapToLong(member -> member.bounds.minOffset())
+                        .sum();
     }
 
     long getMaxOffset() {
-        return baseOffset + members.stream().mapToLong(member -> member.bounds.maxOffset()).sum();
+        return baseOffset
+                + members.stream()
+                        .mapToLong(member -> member.bounds.maxOffset())
+                        .sum();
     }
 
     /** Returns an estimate of the next event's append time, which is later than {@code timeMicros} in segments that were not used yet. */

@@ -1,10 +1,11 @@
 package io.tierstream.client.topic;
 
-import java.util.concurrent.CompletableFuture;
 import io.tierstream.client.Event;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import io.tierstream.protocol.model.TierstreamException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds a partition's first event whose timestamp is at least a given time. The timestamp is the event time, or else the append time.
  * Confined to its cluster client's loop.
@@ -32,13 +33,17 @@ public final class TimestampScan implements PartitionListener {
         var result = new CompletableFuture<Optional<Match>>();
         var fromMicros = new CompletableFuture<Long>();
         result.whenComplete((found, error) -> fromMicros.cancel(false));
-        partition.fetchStart()
+        partition
+                .fetchStart()
                 .thenCombine(partition.findTails(), (start, tails) -> {
                     EventTimeSeek.findAppendTime(partition, start, tails, minMicros, fromMicros);
                     return fromMicros;
                 })
                 .thenCompose(seek -> seek.thenCompose(partition::findTime))
-                .thenCompose(cut -> partition.findEnd().thenAccept(end -> new TimestampScan(minMicros, end.offset(), result).startScan(partition, cut)))
+                .thenCompose(cut -> partition
+                        .findEnd()
+                        .thenAccept(
+                                end -> new TimestampScan(minMicros, end.offset(), result).startScan(partition, cut)))
                 .whenComplete((ignored, error) -> {
                     if (error != null) {
                         result.completeExceptionally(error);
@@ -53,7 +58,8 @@ public final class TimestampScan implements PartitionListener {
             return;
         }
         TopicClient client = partition.getClient();
-        var feed = new SegmentFeed(client.getCluster(), index -> client.createWorkers(), byteCount -> {}, MERGE_BUDGET_BYTES);
+        var feed = new SegmentFeed(
+                client.getCluster(), index -> client.createWorkers(), byteCount -> {}, MERGE_BUDGET_BYTES);
         var merger = new PartitionMerger(partition, cut, cut.offset(), feed, this);
         result.whenComplete((found, error) -> {
             merger.close();

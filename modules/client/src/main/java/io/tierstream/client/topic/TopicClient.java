@@ -1,17 +1,19 @@
 package io.tierstream.client.topic;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tierstream.client.cluster.ClusterClient;
-import java.util.concurrent.CompletableFuture;
+import io.tierstream.client.partition.PartitionClient;
 import io.tierstream.protocol.model.ErrorCode;
-import java.util.concurrent.Executor;
+import io.tierstream.protocol.model.SegmentPosition;
+import io.tierstream.protocol.model.TierstreamException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.tierstream.client.partition.PartitionClient;
-import io.tierstream.protocol.model.SegmentPosition;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import io.tierstream.protocol.model.TierstreamException;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+
 /** What the searches and readers of one loop share for the topics of ordered and hashed streams. Confined to that loop. */
 public final class TopicClient {
     private final ClusterClient cluster;
@@ -55,14 +57,16 @@ public final class TopicClient {
         }
         var options = new TimeOffsetReader.Options(
                 createWorkers(), cluster.getLoop().getNanos() + 4 * cluster.getRequestTimeoutNanos(), byteCount -> {});
-        return TimeOffsetReader.readOffsets(cluster, options, starts, timeMicros).thenApply(result -> {
-            if (result.offsetsBySegmentId().size() < starts.size()) {
-                throw Objects.requireNonNullElseGet(
-                        result.failure(),
-                        () -> new TierstreamException(
-                                ErrorCode.TIMEOUT, "the events at timeMicros=%d were not read in time".formatted(timeMicros)));
-            }
-            return result.offsetsBySegmentId();
-        });
+        return TimeOffsetReader.readOffsets(cluster, options, starts, timeMicros)
+                .thenApply(result -> {
+                    if (result.offsetsBySegmentId().size() < starts.size()) {
+                        throw Objects.requireNonNullElseGet(
+                                result.failure(),
+                                () -> new TierstreamException(
+                                        ErrorCode.TIMEOUT,
+                                        "the events at timeMicros=%d were not read in time".formatted(timeMicros)));
+                    }
+                    return result.offsetsBySegmentId();
+                });
     }
 }

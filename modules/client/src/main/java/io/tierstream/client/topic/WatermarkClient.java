@@ -1,19 +1,20 @@
 package io.tierstream.client.topic;
 
-import java.util.ArrayList;
 import io.tierstream.client.cluster.ClusterClient;
-import java.util.concurrent.CompletableFuture;
-import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.message.SegmentMessage.GetTailsAfterTime;
-import java.util.stream.IntStream;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.tierstream.protocol.model.SegmentInfo;
-import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
-import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
 /**
  * Makes containers log a lower bound on their append times. Each request costs its container a small log record, so those of one loop
  * are combined and spaced out. Confined to its cluster client's loop.
@@ -38,10 +39,14 @@ final class WatermarkClient {
     CompletableFuture<SegmentTail> raiseWatermark(long streamId, SegmentInfo segment, long timeMicros) {
         EventLoop loop = cluster.getLoop();
         if (waitingItems.isEmpty()) {
-            loop.schedule(Math.max(lastRequestNanos + MIN_REQUEST_INTERVAL_NANOS - loop.getNanos(), 0), this::sendWaitingItems);
+            loop.schedule(
+                    Math.max(lastRequestNanos + MIN_REQUEST_INTERVAL_NANOS - loop.getNanos(), 0),
+                    this::sendWaitingItems);
         }
         var item = new Item(segment.segmentId(), timeMicros, new CompletableFuture<>());
-        waitingItems.computeIfAbsent(new Destination(streamId, segment.containerId()), unused -> new ArrayList<>()).add(item);
+        waitingItems
+                .computeIfAbsent(new Destination(streamId, segment.containerId()), unused -> new ArrayList<>())
+                .add(item);
         return item.result;
     }
 
@@ -65,7 +70,9 @@ final class WatermarkClient {
         Futures.handleOutcome(
                 cluster.getLoop(),
                 cluster.callContainer(containerId, request, SegmentTails.class),
-                answer -> IntStream.range(0, items.size()).forEach(index -> items.get(index).result.complete(answer.tails().get(index))),
+                answer -> IntStream.range(0, items.size())
+                        .forEach(index ->
+                                items.get(index).result.complete(answer.tails().get(index))),
                 error -> items.forEach(item -> item.result.completeExceptionally(error)));
     }
 }

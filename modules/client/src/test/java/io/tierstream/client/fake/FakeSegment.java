@@ -124,6 +124,7 @@ public final class FakeSegment {
                 successors,
                 0,
                 FutureEventTimes.NONE,
-                new SegmentUsage(0, getTieredOffset(), 0, 0, 0), null);
+                new SegmentUsage(0, getTieredOffset(), 0, 0, 0),
+                null);
     }
 }

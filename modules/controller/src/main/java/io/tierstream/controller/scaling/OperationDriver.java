@@ -234,8 +234,13 @@ public final class OperationDriver {
             entries.addAll(page.writerEntries());
             int horizon = Math.max(earlierHorizon, page.expiryHorizon());
             if (result.nextHash() == null) {
-                callback.accept(
-                        new Handoff(page.segmentId(), page.lastAppendTimeMicros(), entries, page.partition(), horizon, page.counts()));
+                callback.accept(new Handoff(
+                        page.segmentId(),
+                        page.lastAppendTimeMicros(),
+                        entries,
+                        page.partition(),
+                        horizon,
+                        page.counts()));
             } else {
                 var request = new GetHandoffPage(page.segmentId(), result.nextHash());
                 collectHandoff(operation, new Step(step.containerId, request), entries, horizon, callback);

@@ -1,7 +1,5 @@
 package io.tierstream.controller.state;
 
-import io.tierstream.protocol.model.Topic;
-import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.message.ClockMessage.ClusterTime;
@@ -20,6 +18,8 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.TokenTable;
+import io.tierstream.protocol.model.Topic;
+import io.tierstream.protocol.model.TopicOptions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -72,12 +72,14 @@ public sealed interface Command {
             String name,
             StreamConfig config,
             List<NewSegment> segments,
-            @Since(3) long nonce, @Since(4) @Nullable Topic topic) implements Command {
-/** Creates a command as of format version 3, which has no topic. */
-public AddStream(long requestToken, String name, StreamConfig config, List<NewSegment> segments, long nonce) {
-this(requestToken, name, config, segments, nonce, null);
-}
-}
+            @Since(3) long nonce,
+            @Since(4) @Nullable Topic topic)
+            implements Command {
+        /** Creates a command as of format version 3, which has no topic. */
+        public AddStream(long requestToken, String name, StreamConfig config, List<NewSegment> segments, long nonce) {
+            this(requestToken, name, config, segments, nonce, null);
+        }
+    }
 
     /** A segment that extends from {@code start} to the start of the next one. */
     record NewSegment(Bytes start, int containerId) {}
@@ -99,7 +101,7 @@ this(requestToken, name, config, segments, nonce, null);
             @Since(3) long configVersion,
             @Since(4) List<DeclaredColumn> addedColumns,
             @Since(4) @Nullable Storage storage,
-@Since(4) @Nullable TopicOptions topic)
+            @Since(4) @Nullable TopicOptions topic)
             implements Command {}
 
     /**

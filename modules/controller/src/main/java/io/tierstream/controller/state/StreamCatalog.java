@@ -1,6 +1,5 @@
 package io.tierstream.controller.state;
 
-import io.tierstream.protocol.model.Topic;
 import static io.tierstream.protocol.runtime.Invariants.checkInvariant;
 
 import io.tierstream.controller.state.Command.AddStream;
@@ -25,6 +24,7 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.Topic;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -278,7 +278,8 @@ public final class StreamCatalog {
         checkNameIsReleased(command.name());
         checkSuccessors(command.segments(), KeyRange.ALL, containerCount);
 
-        var info = new StreamInfo(nextStreamId++, command.name(), command.config(), 1, command.nonce(), command.topic());
+        var info =
+                new StreamInfo(nextStreamId++, command.name(), command.config(), 1, command.nonce(), command.topic());
         List<SegmentInfo> infos = allocateSegments(command.segments(), null);
         List<Segment> segments = infos.stream()
                 .map(segment -> new Segment(segment, info.streamId(), nextOperationId, true))
@@ -330,14 +331,16 @@ public final class StreamCatalog {
                 quota,
                 columnConfig.columns(),
                 columnConfig.storage());
-        Topic topic = command.topic() == null ? info.getTopic() : command.topic().changeTopic(config.routing(), info.getTopic());
-if (!topic.numberings().equals(info.getTopic().numberings()) && stream.getSegments().stream().anyMatch(this::isPending)) {
-// It could be activated with the earlier numbering, and would then drop counts that consumers have seen.
-throw Validation.createConflict("stream name='%s' has a pending segment".formatted(info.name()));
-}
-if (conditional || !config.equals(info.config())) { // An update that changes nothing still fences earlier ones.
-            stream.setInfo(
-                    info.withSettings(config, topic));
+        Topic topic = command.topic() == null
+                ? info.getTopic()
+                : command.topic().changeTopic(config.routing(), info.getTopic());
+        if (!topic.numberings().equals(info.getTopic().numberings())
+                && stream.getSegments().stream().anyMatch(this::isPending)) {
+            // It could be activated with the earlier numbering, and would then drop counts that consumers have seen.
+            throw Validation.createConflict("stream name='%s' has a pending segment".formatted(info.name()));
+        }
+        if (conditional || !config.equals(info.config())) { // An update that changes nothing still fences earlier ones.
+            stream.setInfo(info.withSettings(config, topic));
             startConfigDelivery(stream);
         }
         return stream.getLayout(false);
@@ -419,7 +422,9 @@ if (conditional || !config.equals(info.config())) { // An update that changes no
                         segment,
                         info.streamId(),
                         0,
-                        info.config().isPartitioned() || segment.range().start().getLength() == 0 || info.getTopic().hasBoundary(segment.range().start())))
+                        info.config().isPartitioned()
+                                || segment.range().start().getLength() == 0
+                                || info.getTopic().hasBoundary(segment.range().start())))
                 .toList();
         restoreStream(request, segments);
         StreamState stream = getStream(info.streamId());

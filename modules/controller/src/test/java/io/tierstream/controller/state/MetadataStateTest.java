@@ -143,8 +143,8 @@ class MetadataStateTest {
             }
             state.applyCommand(createSalvageCommand(5, 1));
             state.applyCommand(new Command.FinishStreamListing(2));
-            state.applyCommand(
-                    new Command.ChangeStreamConfig("fleet", null, 60_000L, null, null, null, 0, 0, List.of(), null, null));
+            state.applyCommand(new Command.ChangeStreamConfig(
+                    "fleet", null, 60_000L, null, null, null, 0, 0, List.of(), null, null));
 
             state.applyCommand(createSalvageCommand(5, 9));
 

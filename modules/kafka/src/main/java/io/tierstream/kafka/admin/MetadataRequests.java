@@ -164,9 +164,7 @@ public record MetadataRequests(Backend backend) {
     private MetadataResponseTopic describePartitions(
             StreamInfo stream, List<SegmentInfo> segments, Brokers brokers, boolean withEpochs) {
         int partitionCount = stream.countPartitions();
-        int leaderEpoch = withEpochs
-                ? LeaderEpochs.computeEpoch(stream.streamId())
-                : LeaderEpochs.NONE;
+        int leaderEpoch = withEpochs ? LeaderEpochs.computeEpoch(stream.streamId()) : LeaderEpochs.NONE;
         // A new topic id lets a client accept fewer partitions, and the lower epoch of a cluster which has replaced its
         // own.
         var topic = new MetadataResponseTopic()

@@ -198,8 +198,7 @@ public record TopicRequests(Backend backend) {
                             Map<String, String> settings = new TreeMap<>(FIXED_SETTINGS);
                             settings.put(RETENTION, formatLimit(config.retentionMillis()));
                             // Several partitions share the limit, so that none is sure to keep a part of it.
-                            if (config.retentionBytes() == 0
-                                    || layout.stream().countPartitions() == 1) {
+                            if (config.retentionBytes() == 0 || layout.stream().countPartitions() == 1) {
                                 settings.put(RETENTION_BYTES, formatLimit(config.retentionBytes()));
                             }
                             if (resource.configurationKeys() != null

@@ -1,6 +1,7 @@
 package io.tierstream.kafka.backend;
 
 import io.tierstream.protocol.model.NodeInfo;
+
 /**
  * The settings of a node's Kafka listener.
  *

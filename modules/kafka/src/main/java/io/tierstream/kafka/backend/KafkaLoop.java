@@ -35,7 +35,7 @@ public final class KafkaLoop {
 
     private static final long MAX_MERGE_BUDGET_BYTES = 256 << 20;
 
-private final KafkaConfig config;
+    private final KafkaConfig config;
     private final RateMeter eventRate;
     private final EventLoop loop;
     private final Executor decoders;
@@ -87,11 +87,11 @@ private final KafkaConfig config;
     }
 
     /** Returns the memory for one consumer's events that wait for those of other segments. It must leave space for those. */
-public long getMergeBudgetBytes() {
-return Math.min(readMemory.getLimitBytes() / 8, MAX_MERGE_BUDGET_BYTES);
-}
+    public long getMergeBudgetBytes() {
+        return Math.min(readMemory.getLimitBytes() / 8, MAX_MERGE_BUDGET_BYTES);
+    }
 
-public ProduceMemory getProduceMemory() {
+    public ProduceMemory getProduceMemory() {
         return produceMemory;
     }
 

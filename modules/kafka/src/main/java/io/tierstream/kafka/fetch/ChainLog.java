@@ -1,20 +1,21 @@
 package io.tierstream.kafka.fetch;
 
-import io.tierstream.kafka.backend.Backend;
-import java.time.temporal.ChronoUnit;
-import java.util.concurrent.CompletableFuture;
-import io.tierstream.protocol.model.FutureEventTimes;
-import java.time.Instant;
-import io.tierstream.protocol.message.ControllerMessage.Layout;
-import java.util.Optional;
-import io.tierstream.protocol.model.PartitionState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tierstream.client.ReaderOptions;
-import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.client.cluster.StreamStarts;
+import io.tierstream.client.partition.PartitionClient.Link;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.FutureEventTimes;
+import io.tierstream.protocol.model.PartitionState;
+import io.tierstream.protocol.model.SegmentInfo;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import io.tierstream.client.partition.PartitionClient.Link;
 
 /** A partition of a partitioned stream: a chain of segments, each with the offset of its first event. */
 final class ChainLog implements PartitionLog {
@@ -25,7 +26,12 @@ final class ChainLog implements PartitionLog {
     private final Supplier<CompletableFuture<Layout>> startSupplier;
 
     /** {@code startSupplier} returns the current layout at the stream's start. */
-    ChainLog(Backend backend, Layout layout, int partition, SearchQueue searches, Supplier<CompletableFuture<Layout>> startSupplier) {
+    ChainLog(
+            Backend backend,
+            Layout layout,
+            int partition,
+            SearchQueue searches,
+            Supplier<CompletableFuture<Layout>> startSupplier) {
         this.backend = backend;
         this.layout = layout;
         this.partition = partition;
@@ -35,9 +41,10 @@ final class ChainLog implements PartitionLog {
 
     @Override
     public CompletableFuture<Long> findStartOffset() {
-        return findLastLink().thenCompose(last -> layout.startTimeMicros() == Long.MIN_VALUE
-                ? completedFuture(0L)
-                : findFirstOffset(last, Layout::startTimeMicros));
+        return findLastLink()
+                .thenCompose(last -> layout.startTimeMicros() == Long.MIN_VALUE
+                        ? completedFuture(0L)
+                        : findFirstOffset(last, Layout::startTimeMicros));
     }
 
     @Override
@@ -51,8 +58,13 @@ final class ChainLog implements PartitionLog {
             FutureEventTimes times = last.tail().futureTimes();
             long minMicros = timestamp * 1000;
             // The timestamp of a record without an event time is its append time, which no slice's event times cover.
-            ReaderOptions options = ReaderOptions.DEFAULT.withEventTimes(times.allEventsTimed() ? toInstant(minMicros) : null, null);
-            return searchRecords(last, options, start -> Math.max(times.computeMinAppendTime(minMicros), start.startTimeMicros()), timestamp);
+            ReaderOptions options =
+                    ReaderOptions.DEFAULT.withEventTimes(times.allEventsTimed() ? toInstant(minMicros) : null, null);
+            return searchRecords(
+                    last,
+                    options,
+                    start -> Math.max(times.computeMinAppendTime(minMicros), start.startTimeMicros()),
+                    timestamp);
         });
     }
 
@@ -67,11 +79,14 @@ final class ChainLog implements PartitionLog {
                         if (offset < start || offset > last.getEndOffset()) {
                             return completedFuture(Optional.<Link>empty());
                         }
-                        return offset >= last.getBaseOffset() ? completedFuture(Optional.of(last)) : findSealedLink(offset);
+                        return offset >= last.getBaseOffset()
+                                ? completedFuture(Optional.of(last))
+                                : findSealedLink(offset);
                     })
                     .thenApply(found -> found.map(link -> new Location(
                             last.getEndOffset(),
-                            (feed, listener) -> new ChainReader(backend.getPartitions(), layout.stream(), link, offset, feed, listener))));
+                            (feed, listener) -> new ChainReader(
+                                    backend.getPartitions(), layout.stream(), link, offset, feed, listener))));
         });
     }
 
@@ -81,22 +96,34 @@ final class ChainLog implements PartitionLog {
 
     /** Returns the first offset from the append time that {@code getTime} selects. Reads no record if the first segment follows that time. */
     private CompletableFuture<Long> findFirstOffset(Link last, ToLongFunction<Layout> getTime) {
-        return startSupplier.get()
+        return startSupplier
+                .get()
                 .thenCompose(start -> backend.getPartitions()
                         .findLink(start.stream(), start.segments().get(partition), -1)
                         .thenCompose(first -> first.tail().endOffset() > 0
                                         && first.tail().usage().firstAppendTimeMicros() >= getTime.applyAsLong(start)
                                 ? completedFuture(first.getBaseOffset())
-                                : searchRecords(last, ReaderOptions.DEFAULT, known -> Math.max(getTime.applyAsLong(known), 0), Long.MIN_VALUE)
-                                        .thenApply(match -> match.map(Match::offset).orElse(last.getEndOffset()))));
+                                : searchRecords(
+                                                last,
+                                                ReaderOptions.DEFAULT,
+                                                known -> Math.max(getTime.applyAsLong(known), 0),
+                                                Long.MIN_VALUE)
+                                        .thenApply(match ->
+                                                match.map(Match::offset).orElse(last.getEndOffset()))));
     }
 
     private CompletableFuture<Optional<Match>> searchRecords(
             Link last, ReaderOptions options, ToLongFunction<Layout> getFromTime, long minTimestamp) {
-        return searches.submitSearch(() -> startSupplier.get()
-                .thenCompose(start -> StreamStarts.seekTime(backend.getCluster(), start, getFromTime.applyAsLong(start)))
+        return searches.submitSearch(() -> startSupplier
+                .get()
+                .thenCompose(
+                        start -> StreamStarts.seekTime(backend.getCluster(), start, getFromTime.applyAsLong(start)))
                 .thenCompose(start -> new TimestampSearch(
-                                backend, start.stream(), partition, options.withFromTime(toInstant(getFromTime.applyAsLong(start))), minTimestamp)
+                                backend,
+                                start.stream(),
+                                partition,
+                                options.withFromTime(toInstant(getFromTime.applyAsLong(start))),
+                                minTimestamp)
                         .findRecord(start.segments().get(partition), last, layout, searches.getRemainingNanos())));
     }
 
@@ -105,9 +132,11 @@ final class ChainLog implements PartitionLog {
         return backend.getCluster().fetchLayout(layout.stream(), true).thenCompose(start -> {
             SegmentInfo first = start.segments().get(partition);
             // Before the first segment, an offset has expired. Before a later one, a restore has skipped it.
-            return backend.getPartitions().findLink(start.stream(), first, offset)
+            return backend.getPartitions()
+                    .findLink(start.stream(), first, offset)
                     .thenApply(found -> Optional.of(found)
-                            .filter(link -> (offset >= link.getBaseOffset() || !link.segment().equals(first))
+                            .filter(link -> (offset >= link.getBaseOffset()
+                                            || !link.segment().equals(first))
                                     && !PartitionState.isOfOtherCluster(offset, link.getBaseOffset())));
         });
     }

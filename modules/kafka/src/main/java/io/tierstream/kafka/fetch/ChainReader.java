@@ -1,19 +1,19 @@
 package io.tierstream.kafka.fetch;
 
-import java.util.concurrent.CompletableFuture;
-import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.client.Event;
-import io.tierstream.client.topic.EventLeases;
 import io.tierstream.client.cluster.Failures;
-import io.tierstream.protocol.model.Generations;
-import java.util.List;
 import io.tierstream.client.partition.PartitionClient;
+import io.tierstream.client.partition.PartitionClient.Link;
+import io.tierstream.client.topic.EventLeases;
 import io.tierstream.client.topic.PartitionListener;
 import io.tierstream.client.topic.SegmentFeed;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.client.partition.PartitionClient.Link;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Reads a {@link ChainLog}, one segment after another. Confined to its event loop. */
 final class ChainReader implements PartitionLog.Reader, SegmentFeed.Sink {
@@ -29,7 +29,13 @@ final class ChainReader implements PartitionLog.Reader, SegmentFeed.Sink {
     private long nextOffset;
     private boolean closed;
 
-    ChainReader(PartitionClient partitions, StreamInfo stream, Link first, long offset, SegmentFeed feed, PartitionListener listener) {
+    ChainReader(
+            PartitionClient partitions,
+            StreamInfo stream,
+            Link first,
+            long offset,
+            SegmentFeed feed,
+            PartitionListener listener) {
         this.partitions = partitions;
         this.stream = stream;
         this.feed = feed;
@@ -58,7 +64,8 @@ final class ChainReader implements PartitionLog.Reader, SegmentFeed.Sink {
             onFailure(
                     new TierstreamException(
                             ErrorCode.DATA_CORRUPT,
-                            "segmentId=%d continued at offset=%d, expected %d".formatted(segment.segmentId(), firstOffset, nextOffset - baseOffset)),
+                            "segmentId=%d continued at offset=%d, expected %d"
+                                    .formatted(segment.segmentId(), firstOffset, nextOffset - baseOffset)),
                     true);
             return;
         }

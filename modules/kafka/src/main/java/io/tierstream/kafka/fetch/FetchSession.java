@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.ClientKind;
 import io.tierstream.kafka.backend.CursorOwner;
 import io.tierstream.kafka.backend.KafkaLoop;
 import io.tierstream.kafka.backend.LeaderEpochs;
@@ -43,7 +42,6 @@ public final class FetchSession implements CursorOwner {
     /** How long a consumer may hold memory for which other readers wait. */
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    
     private final KafkaLoop loop;
     private final EventLoop eventLoop;
     private final ReadMemory.Share memory;

@@ -3,7 +3,6 @@ package io.tierstream.kafka.fetch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tierstream.client.Event;
-import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.event.Header;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -27,18 +26,18 @@ public final class FetchedBatch implements BaseRecords {
     private final int byteCount;
 
     /** {@code contentBytes} is the encoded length of the event's key, value and headers. */
-record Entry(long offset, Event event, int contentBytes) {
-Entry(long offset, Event event) {
-this(offset, event, measureContent(event));
-}
+    record Entry(long offset, Event event, int contentBytes) {
+        Entry(long offset, Event event) {
+            this(offset, event, measureContent(event));
+        }
 
-/** Returns at least the encoded length. */
-int estimateBytes() {
-return DefaultRecord.MAX_RECORD_OVERHEAD + contentBytes;
-}
-}
+        /** Returns at least the encoded length. */
+        int estimateBytes() {
+            return DefaultRecord.MAX_RECORD_OVERHEAD + contentBytes;
+        }
+    }
 
-/** Writes a response, whose record batches may be of this class. */
+    /** Writes a response, whose record batches may be of this class. */
     public static final class FrameWriter extends ByteBufferAccessor {
         public FrameWriter(ByteBuffer frame) {
             super(frame);
@@ -56,14 +55,14 @@ return DefaultRecord.MAX_RECORD_OVERHEAD + contentBytes;
     }
 
     /** {@code entries} are not empty, and their offsets ascend by less than 2^31 in all. */
-FetchedBatch(int leaderEpoch, List<Entry> entries) {
-this.leaderEpoch = leaderEpoch;
-this.baseOffset = entries.getFirst().offset;
-this.baseTimestamp = Math.max(getTimestamp(entries.getFirst().event), 0);
-this.entries = entries;
-int length = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
-for (Entry entry : entries) {
-int bodyLength = measureBody(entry);
+    FetchedBatch(int leaderEpoch, List<Entry> entries) {
+        this.leaderEpoch = leaderEpoch;
+        this.baseOffset = entries.getFirst().offset;
+        this.baseTimestamp = Math.max(getTimestamp(entries.getFirst().event), 0);
+        this.entries = entries;
+        int length = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+        for (Entry entry : entries) {
+            int bodyLength = measureBody(entry);
             length += ByteUtils.sizeOfVarint(bodyLength) + bodyLength;
         }
         this.byteCount = length;
@@ -80,10 +79,10 @@ int bodyLength = measureBody(entry);
     }
 
     static long getTimestamp(Event event) {
-return Math.floorDiv(event.getTimestampMicros(), 1000);
-}
+        return Math.floorDiv(event.getTimestampMicros(), 1000);
+    }
 
-private void writeBatch(ByteBuffer output) {
+    private void writeBatch(ByteBuffer output) {
         output.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
         long maxTimestamp = baseTimestamp;
         for (Entry entry : entries) {

@@ -1,30 +1,30 @@
 package io.tierstream.kafka.fetch;
 
-import org.apache.kafka.common.requests.ListOffsetsResponse;
-import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
-import org.apache.kafka.common.message.ListOffsetsResponseData;
-import java.util.ArrayList;
-import io.tierstream.kafka.backend.Backend;
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.protocol.Errors;
-import java.util.HashMap;
-import io.tierstream.kafka.backend.KafkaErrors;
-import io.tierstream.protocol.message.ControllerMessage.Layout;
-import io.tierstream.kafka.backend.LeaderEpochs;
-import java.util.List;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
-import java.util.Map;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.client.cluster.StreamStarts;
-import org.apache.kafka.common.TopicPartition;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.KafkaErrors;
+import io.tierstream.kafka.backend.LeaderEpochs;
 import io.tierstream.kafka.backend.TopicPartitions;
 import io.tierstream.kafka.fetch.PartitionLog.Location;
 import io.tierstream.kafka.fetch.PartitionLog.Match;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.StreamInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
 
 /** Resolves the partition offsets of one ListOffsets or Fetch request. */
 public final class OffsetQueries {
@@ -47,14 +47,18 @@ public final class OffsetQueries {
      *
      * @param checkStart see {@link PartitionLog#locateOffset}
      */
-    CompletableFuture<FoundOffset> locateOffset(TopicPartition partition, long offset, int leaderEpoch, boolean checkStart) {
-        return backend.getLayouts().getRecentLayout(partition.topic())
+    CompletableFuture<FoundOffset> locateOffset(
+            TopicPartition partition, long offset, int leaderEpoch, boolean checkStart) {
+        return backend.getLayouts()
+                .getRecentLayout(partition.topic())
                 .thenCompose(layout -> openLog(layout, partition.partition())
                         .locateOffset(offset, checkStart)
                         .thenApply(found -> {
                             LeaderEpochs.checkEpoch(leaderEpoch, layout.stream());
-                            return new FoundOffset(layout, found.orElseThrow(() -> Errors.OFFSET_OUT_OF_RANGE.exception(
-                                    "offset=%d is outside partition=%s".formatted(offset, partition))));
+                            return new FoundOffset(
+                                    layout,
+                                    found.orElseThrow(() -> Errors.OFFSET_OUT_OF_RANGE.exception(
+                                            "offset=%d is outside partition=%s".formatted(offset, partition))));
                         }));
     }
 
@@ -68,15 +72,19 @@ public final class OffsetQueries {
             for (ListOffsetsPartition partition : topic.partitions()) {
                 var result = new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
                 topicResponse.partitions().add(result);
-                results.add(layout.thenCompose(known -> findOffset(openLog(known, partition.partitionIndex()), partition.timestamp()))
+                results.add(layout.thenCompose(
+                                known -> findOffset(openLog(known, partition.partitionIndex()), partition.timestamp()))
                         .handleAsync(
                                 (match, error) -> error == null
                                         ? result.setOffset(match.offset()).setTimestamp(match.timestamp())
-                                        : result.setErrorCode(KafkaErrors.convertTopicError(error).error().code()),
+                                        : result.setErrorCode(KafkaErrors.convertTopicError(error)
+                                                .error()
+                                                .code()),
                                 backend.getCluster().getLoop()));
             }
         }
-        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> response);
+        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> response);
     }
 
     private PartitionLog openLog(Layout layout, int partition) {
@@ -89,7 +97,8 @@ public final class OffsetQueries {
     private static CompletableFuture<Match> findOffset(PartitionLog log, long timestamp) {
         if (timestamp >= 0) {
             return log.findRecord(Math.min(timestamp, MAX_TIMESTAMP))
-                    .thenApply(match -> match.orElse(new Match(ListOffsetsResponse.UNKNOWN_OFFSET, RecordBatch.NO_TIMESTAMP)));
+                    .thenApply(match ->
+                            match.orElse(new Match(ListOffsetsResponse.UNKNOWN_OFFSET, RecordBatch.NO_TIMESTAMP)));
         }
         if (timestamp != ListOffsetsRequest.LATEST_TIMESTAMP && timestamp != ListOffsetsRequest.EARLIEST_TIMESTAMP) {
             throw Errors.UNSUPPORTED_VERSION.exception("timestamp=%d is not supported".formatted(timestamp));
@@ -101,6 +110,8 @@ public final class OffsetQueries {
     private CompletableFuture<Layout> fetchStart(StreamInfo stream) {
         return startsByStreamId.computeIfAbsent(
                 stream.streamId(),
-                _ -> backend.getCluster().fetchCurrentLayout(stream.name(), true).thenApply(start -> StreamStarts.checkSameStream(stream, start)));
+                _ -> backend.getCluster()
+                        .fetchCurrentLayout(stream.name(), true)
+                        .thenApply(start -> StreamStarts.checkSameStream(stream, start)));
     }
 }

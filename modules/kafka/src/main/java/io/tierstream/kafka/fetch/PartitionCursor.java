@@ -1,11 +1,8 @@
 package io.tierstream.kafka.fetch;
 
-import io.tierstream.client.topic.EventLeases;
-import java.io.Reader;
 import io.tierstream.client.Event;
+import io.tierstream.client.topic.EventLeases;
 import io.tierstream.kafka.backend.LeaderEpochs;
-import io.tierstream.protocol.message.ControllerMessage.Layout;
-import io.tierstream.protocol.model.SegmentInfo;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,8 +24,8 @@ final class PartitionCursor {
     private static final long UNKNOWN_WATERMARK = -1;
 
     final EventLeases leases = new EventLeases();
-private final Deque<FetchedBatch.Entry> buffer = new ArrayDeque<>();
-private long nextOffset;
+    private final Deque<FetchedBatch.Entry> buffer = new ArrayDeque<>();
+    private long nextOffset;
     private long receivedOffset;
     private long bufferedBytes;
 
@@ -36,9 +33,9 @@ private long nextOffset;
     int leaderEpoch = LeaderEpochs.NONE;
 
     /** Null while the position is being located, and after an error. */
-PartitionLog.@Nullable Reader reader;
+    PartitionLog.@Nullable Reader reader;
 
-/** A lower bound on the partition's end. */
+    /** A lower bound on the partition's end. */
     private long highWatermark = UNKNOWN_WATERMARK;
 
     /** When the owner last reported the partition's end. */
@@ -89,44 +86,48 @@ PartitionLog.@Nullable Reader reader;
     }
 
     void addEvent(long offset, Event event) {
-var entry = new FetchedBatch.Entry(offset, event);
-buffer.add(entry);
-bufferedBytes += entry.estimateBytes();
-skipTo(offset + 1);
-}
+        var entry = new FetchedBatch.Entry(offset, event);
+        buffer.add(entry);
+        bufferedBytes += entry.estimateBytes();
+        skipTo(offset + 1);
+    }
 
-void closeReader() {
-if (reader != null) {
-reader.close();
-reader = null;
-}
-}
+    void closeReader() {
+        if (reader != null) {
+            reader.close();
+            reader = null;
+        }
+    }
 
-/** Removes events for a batch of at most {@code maxBytes}, or with {@code atLeastOne} a single larger event. */
+    /** Removes events for a batch of at most {@code maxBytes}, or with {@code atLeastOne} a single larger event. */
     BaseRecords takeRecords(int maxBytes, boolean atLeastOne) {
         if (buffer.isEmpty()) {
-            return nextOffset < receivedOffset && highWatermark == receivedOffset ? takeSkippedOffsets() : MemoryRecords.EMPTY;
-}
-long firstOffset = buffer.element().offset();
-List<FetchedBatch.Entry> entries = new ArrayList<>();
-long batchBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
-for (FetchedBatch.Entry first = buffer.peek(); first != null && first.offset() - firstOffset < Integer.MAX_VALUE; first = buffer.peek()) {
-batchBytes += first.estimateBytes();
-if (batchBytes > maxBytes && !(atLeastOne && entries.isEmpty())) {
-break;
-}
-entries.add(buffer.remove());
-bufferedBytes -= first.estimateBytes();
-}
-if (entries.isEmpty()) {
-return MemoryRecords.EMPTY;
-}
-nextOffset = entries.getLast().offset() + 1;
-leases.releaseEvents(entries.size());
-return new FetchedBatch(leaderEpoch, entries);
-}
+            return nextOffset < receivedOffset && highWatermark == receivedOffset
+                    ? takeSkippedOffsets()
+                    : MemoryRecords.EMPTY;
+        }
+        long firstOffset = buffer.element().offset();
+        List<FetchedBatch.Entry> entries = new ArrayList<>();
+        long batchBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+        for (FetchedBatch.Entry first = buffer.peek();
+                first != null && first.offset() - firstOffset < Integer.MAX_VALUE;
+                first = buffer.peek()) {
+            batchBytes += first.estimateBytes();
+            if (batchBytes > maxBytes && !(atLeastOne && entries.isEmpty())) {
+                break;
+            }
+            entries.add(buffer.remove());
+            bufferedBytes -= first.estimateBytes();
+        }
+        if (entries.isEmpty()) {
+            return MemoryRecords.EMPTY;
+        }
+        nextOffset = entries.getLast().offset() + 1;
+        leases.releaseEvents(entries.size());
+        return new FetchedBatch(leaderEpoch, entries);
+    }
 
-/** Returns a batch without records, as compaction leaves in Kafka, which moves the consumer to the partition's end. */
+    /** Returns a batch without records, as compaction leaves in Kafka, which moves the consumer to the partition's end. */
     private MemoryRecords takeSkippedOffsets() {
         nextOffset = receivedOffset;
         ByteBuffer batch = ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
@@ -149,7 +150,7 @@ return new FetchedBatch(leaderEpoch, entries);
     /** Forgets the buffered events, so that {@link #takeRecords} does not take their offsets for skipped ones. */
     void discardEvents() {
         buffer.clear();
-leases.releaseAll();
+        leases.releaseAll();
         bufferedBytes = 0;
         receivedOffset = nextOffset;
     }

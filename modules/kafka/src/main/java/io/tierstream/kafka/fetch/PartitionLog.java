@@ -1,10 +1,11 @@
 package io.tierstream.kafka.fetch;
 
-import java.util.function.BiFunction;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
 import io.tierstream.client.topic.PartitionListener;
 import io.tierstream.client.topic.SegmentFeed;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
 /** One partition of a topic, addressed by Kafka offsets, for one request. Every bound that it reports is confirmed by the owners. */
 interface PartitionLog {
     record Match(long offset, long timestamp) {}

@@ -1,25 +1,26 @@
 package io.tierstream.kafka.fetch;
 
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.protocol.model.ErrorCode;
-import org.apache.kafka.common.protocol.Errors;
 import io.tierstream.client.Event;
 import io.tierstream.client.topic.EventLeases;
+import io.tierstream.client.topic.PartitionListener;
+import io.tierstream.client.topic.SegmentFeed;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.KafkaErrors;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
-import java.util.concurrent.Executor;
 import java.util.HashMap;
 import java.util.HashSet;
-import io.tierstream.kafka.backend.KafkaErrors;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.function.LongConsumer;
-import java.util.Map;
-import io.tierstream.client.topic.PartitionListener;
-import java.util.function.Predicate;
-import io.tierstream.client.topic.SegmentFeed;
-import java.util.Set;
-import io.tierstream.protocol.model.TierstreamException;
-import org.apache.kafka.common.TopicPartition;
+
 /**
  * Fills the cursors of one connection from whichever tier holds their events. It reports an offset as out of range only after the
  * partition's owners have confirmed its range. Confined to its event loop.
@@ -129,7 +130,10 @@ final class PartitionReader {
                     cursor.confirmWatermark(found.location().endOffset(), loop.getNanos());
                     cursor.reader = found.location()
                             .readerFactory()
-                            .apply(feed, new CursorFiller(partition, cursor, found.layout().expiryTimeMicros()));
+                            .apply(
+                                    feed,
+                                    new CursorFiller(
+                                            partition, cursor, found.layout().expiryTimeMicros()));
                 });
     }
 
@@ -191,7 +195,8 @@ final class PartitionReader {
             if (error.getCode() == ErrorCode.DATA_EXPIRED) {
                 possiblyExpired.add(partition);
             }
-            boolean reported = attributed || KafkaErrors.convertTopicError(error).is(Errors.CORRUPT_MESSAGE);
+            boolean reported =
+                    attributed || KafkaErrors.convertTopicError(error).is(Errors.CORRUPT_MESSAGE);
             failCursor(cursor, reported ? error : Errors.NOT_LEADER_OR_FOLLOWER.exception(error.getMessage()));
         }
     }

@@ -1,22 +1,23 @@
 package io.tierstream.kafka.fetch;
 
-import io.tierstream.kafka.backend.Backend;
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.protocol.Errors;
-import java.util.function.Function;
-import io.tierstream.protocol.message.ControllerMessage.Layout;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
-import java.util.Optional;
 import io.tierstream.client.topic.PartitionListener;
 import io.tierstream.client.topic.PartitionMerger;
 import io.tierstream.client.topic.RangePartition;
 import io.tierstream.client.topic.RankCut;
-import java.io.Reader;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import io.tierstream.client.topic.SegmentFeed;
-import io.tierstream.protocol.model.StreamInfo;
-import java.util.function.Supplier;
 import io.tierstream.client.topic.TimestampScan;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.StreamInfo;
+import java.io.Reader;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+
 /** A partition of an ordered or hashed stream: a key range, whose offsets are the ranks of its events. */
 final class RangeLog implements PartitionLog {
     private final Backend backend;
@@ -40,7 +41,9 @@ final class RangeLog implements PartitionLog {
         }
         return runSearch(
                         ListOffsetsRequest.EARLIEST_TIMESTAMP,
-                        () -> partition.findStart().thenApply(cut -> Optional.of(new Match(cut.offset(), RecordBatch.NO_TIMESTAMP))),
+                        () -> partition
+                                .findStart()
+                                .thenApply(cut -> Optional.of(new Match(cut.offset(), RecordBatch.NO_TIMESTAMP))),
                         Function.identity())
                 .thenApply(match -> match.orElseThrow().offset());
     }
@@ -60,20 +63,24 @@ final class RangeLog implements PartitionLog {
 
     @Override
     public CompletableFuture<Optional<Location>> locateOffset(long offset, boolean checkStart) {
-        return partition.countEvents()
-                .thenCompose(endOffset -> partition.findOffset(offset, checkStart)
-                        .thenApply(found -> found.map(cut -> new Location(endOffset, (feed, listener) -> startReader(cut, offset, feed, listener)))));
+        return partition
+                .countEvents()
+                .thenCompose(endOffset -> partition
+                        .findOffset(offset, checkStart)
+                        .thenApply(found -> found.map(cut -> new Location(
+                                endOffset, (feed, listener) -> startReader(cut, offset, feed, listener)))));
     }
 
     private <T> CompletableFuture<Optional<Match>> runSearch(
             long timestamp, Supplier<CompletableFuture<Optional<T>>> starter, Function<T, Match> converter) {
         var key = new SearchPositions.Key(layout.stream().streamId(), partition.getIndex(), timestamp);
-        return searches.submitSearch(() -> shared.awaitSearch(key, layout.stream().getTopic(), searches.getRemainingNanos(), () -> {
-            CompletableFuture<Optional<T>> search = starter.get();
-            CompletableFuture<Optional<Match>> result = search.thenApply(found -> found.map(converter));
-            var _ = result.whenComplete((_, _) -> search.cancel(false));
-            return result;
-        }));
+        return searches.submitSearch(() ->
+                shared.awaitSearch(key, layout.stream().getTopic(), searches.getRemainingNanos(), () -> {
+                    CompletableFuture<Optional<T>> search = starter.get();
+                    CompletableFuture<Optional<Match>> result = search.thenApply(found -> found.map(converter));
+                    var _ = result.whenComplete((_, _) -> search.cancel(false));
+                    return result;
+                }));
     }
 
     private Reader startReader(RankCut cut, long offset, SegmentFeed feed, PartitionListener listener) {
@@ -84,13 +91,18 @@ final class RangeLog implements PartitionLog {
         return new MergeReader(backend, layout.stream(), partition.getIndex(), merger);
     }
 
-    private record MergeReader(Backend backend, StreamInfo stream, int index, PartitionMerger merger) implements Reader {
+    private record MergeReader(Backend backend, StreamInfo stream, int index, PartitionMerger merger)
+            implements Reader {
         @Override
         public CompletableFuture<Long> fetchEndOffset() {
             return backend.getLayouts().getLayout(stream.name()).thenCompose(latest -> {
                 if (latest.stream().streamId() != stream.streamId()
-                        || !latest.stream().getTopic().numberings().equals(stream.getTopic().numberings())) {
-                    throw Errors.NOT_LEADER_OR_FOLLOWER.exception("the partitions of topic='%s' have changed".formatted(stream.name()));
+                        || !latest.stream()
+                                .getTopic()
+                                .numberings()
+                                .equals(stream.getTopic().numberings())) {
+                    throw Errors.NOT_LEADER_OR_FOLLOWER.exception(
+                            "the partitions of topic='%s' have changed".formatted(stream.name()));
                 }
                 return new RangePartition(RangeSearches.of(backend).getClient(), latest, index).countEvents();
             });

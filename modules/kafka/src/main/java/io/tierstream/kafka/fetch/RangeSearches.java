@@ -1,19 +1,19 @@
 package io.tierstream.kafka.fetch;
 
+import io.tierstream.client.topic.TopicClient;
 import io.tierstream.kafka.backend.Backend;
-import java.util.concurrent.CompletableFuture;
+import io.tierstream.kafka.fetch.PartitionLog.Match;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Timer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
-import io.tierstream.protocol.model.TierstreamException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import io.tierstream.protocol.runtime.Timer;
-import io.tierstream.protocol.model.Topic;
-import io.tierstream.client.topic.TopicClient;
-import io.tierstream.kafka.fetch.PartitionLog.Match;
+import java.util.function.Supplier;
 
 /**
  * A backend's client for {@link RangeLog}, and the searches that have outlasted their requests. They continue for a while, so that a
@@ -46,7 +46,10 @@ final class RangeSearches implements Backend.Component {
 
     /** Continues or starts a search, which stops when its future is cancelled. Fails with {@code TIMEOUT} after {@code timeoutNanos}. */
     CompletableFuture<Optional<Match>> awaitSearch(
-            SearchPositions.Key searchKey, Topic topic, long timeoutNanos, Supplier<CompletableFuture<Optional<Match>>> starter) {
+            SearchPositions.Key searchKey,
+            Topic topic,
+            long timeoutNanos,
+            Supplier<CompletableFuture<Optional<Match>>> starter) {
         var key = new Key(searchKey, topic.getLastNumbering());
         Unclaimed earlier = unclaimedSearches.remove(key);
         if (earlier != null) {
@@ -57,7 +60,8 @@ final class RangeSearches implements Backend.Component {
         Timer timer = loop.schedule(timeoutNanos, () -> {
             result.completeExceptionally(new TierstreamException(
                     ErrorCode.TIMEOUT,
-                    "the search for timestamp=%d did not end within %s".formatted(searchKey.minTimestamp(), Backend.REQUEST_TIMEOUT)));
+                    "the search for timestamp=%d did not end within %s"
+                            .formatted(searchKey.minTimestamp(), Backend.REQUEST_TIMEOUT)));
             keepSearch(key, search);
         });
         return result.whenComplete((_, _) -> timer.cancel());

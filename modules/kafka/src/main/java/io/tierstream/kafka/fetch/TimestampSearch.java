@@ -1,6 +1,5 @@
 package io.tierstream.kafka.fetch;
 
-import io.tierstream.kafka.fetch.PartitionLog.Match;
 import static java.util.Objects.requireNonNull;
 
 import io.tierstream.client.ReaderOptions;
@@ -12,6 +11,7 @@ import io.tierstream.client.reader.EventFilter;
 import io.tierstream.client.reader.SegmentReader;
 import io.tierstream.client.reader.StreamCut;
 import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.fetch.PartitionLog.Match;
 import io.tierstream.kafka.fetch.SearchPositions.Position;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.ErrorCode;
@@ -44,8 +44,6 @@ final class TimestampSearch implements SegmentReader.Listener {
     private final CompletableFuture<Optional<Match>> result = new CompletableFuture<>();
     private @Nullable Position position;
     private long baseOffset;
-
-    
 
     /** {@code options} select the records that can match. */
     TimestampSearch(Backend backend, StreamInfo stream, int partition, ReaderOptions options, long minTimestamp) {

@@ -1,6 +1,5 @@
 package io.tierstream.kafka.group;
 
-import io.tierstream.kafka.backend.TopicPartitions;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -14,6 +13,7 @@ import io.tierstream.kafka.backend.ClientKind;
 import io.tierstream.kafka.backend.HeapReservation;
 import io.tierstream.kafka.backend.KafkaErrors;
 import io.tierstream.kafka.backend.LeaderEpochs;
+import io.tierstream.kafka.backend.TopicPartitions;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.TableMessage.Table;
 import io.tierstream.protocol.message.TableMessage.TableEntry;

@@ -1,6 +1,5 @@
 package io.tierstream.kafka.produce;
 
-import io.tierstream.kafka.backend.TopicPartitions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -13,6 +12,7 @@ import io.tierstream.kafka.backend.Backend;
 import io.tierstream.kafka.backend.ContainerProbe;
 import io.tierstream.kafka.backend.KafkaErrors;
 import io.tierstream.kafka.backend.ProduceMemory;
+import io.tierstream.kafka.backend.TopicPartitions;
 import io.tierstream.kafkabatch.KafkaBatches;
 import io.tierstream.protocol.message.ControllerMessage.AllocateSessionEpoch;
 import io.tierstream.protocol.message.ControllerMessage.Layout;

@@ -77,7 +77,7 @@ public final class AccessRules {
             SegmentMessage.GetLoad.class,
             SegmentMessage.LoadReport.class,
             SegmentMessage.SegmentTails.class,
- SegmentMessage.TimeOffsets.class,
+            SegmentMessage.TimeOffsets.class,
             SegmentMessage.StreamTotals.class,
             SegmentMessage.SegmentList.class,
             SegmentMessage.JournalSegments.class,
@@ -205,7 +205,7 @@ public final class AccessRules {
                 (message, access) -> new ReadMessage.FetchSlice(access.verifySlice(message.slice())));
         allow(SegmentMessage.GetSegmentTails.class, (message, access) -> checkReads(access, message.segmentIds()));
         allow(SegmentMessage.FindTimeOffsets.class, (message, access) -> checkReads(access, message.segmentIds()));
-allow(SegmentMessage.GetTailsAfterTime.class, (message, access) -> checkReads(access, message.segmentIds()));
+        allow(SegmentMessage.GetTailsAfterTime.class, (message, access) -> checkReads(access, message.segmentIds()));
         allow(
                 SegmentMessage.GetUntieredSealedSegments.class,
                 (message, access) -> access.checkStreamId(READ, message.streamId()));

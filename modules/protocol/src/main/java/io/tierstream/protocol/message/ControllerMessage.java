@@ -1,6 +1,5 @@
 package io.tierstream.protocol.message;
 
-import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
@@ -16,6 +15,7 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.protocol.model.WorkReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -183,11 +183,12 @@ public sealed interface ControllerMessage extends Message {
      * @param boundaries routing bytes at which the first segments start
      */
     @TypeId(110)
-    record CreateStream(long requestToken, String name, StreamConfig config, List<Bytes> boundaries, TopicOptions topic) implements ControllerMessage {
-public CreateStream(long requestToken, String name, StreamConfig config, List<Bytes> boundaries) {
-this(requestToken, name, config, boundaries, TopicOptions.DEFAULT);
-}
-}
+    record CreateStream(long requestToken, String name, StreamConfig config, List<Bytes> boundaries, TopicOptions topic)
+            implements ControllerMessage {
+        public CreateStream(long requestToken, String name, StreamConfig config, List<Bytes> boundaries) {
+            this(requestToken, name, config, boundaries, TopicOptions.DEFAULT);
+        }
+    }
 
     /**
      * The lookup before a {@link ConfigureStream}. The result is {@link UpdatePrepared}.
@@ -219,7 +220,8 @@ this(requestToken, name, config, boundaries, TopicOptions.DEFAULT);
             @Nullable Long retentionBytes,
             @Nullable Long quotaBytesPerSecond,
             List<DeclaredColumn> addedColumns,
-            @Nullable Storage storage, @Nullable TopicOptions topic)
+            @Nullable Storage storage,
+            @Nullable TopicOptions topic)
             implements ControllerMessage {}
 
     /** Lists streams in name order, from the first name after {@code afterName}. The result is {@link Streams}. */

@@ -1,6 +1,5 @@
 package io.tierstream.protocol.message;
 
-import io.tierstream.protocol.model.TopicCounts;
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.CheckpointSpace;
@@ -10,6 +9,7 @@ import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TopicCounts;
 import io.tierstream.protocol.model.WriterEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -200,18 +200,20 @@ public sealed interface SegmentMessage extends Message {
             long lastAppendTimeMicros,
             List<SegmentInfo> successors,
             long baseOffset,
-            FutureEventTimes futureTimes, SegmentUsage usage, @Nullable TopicCounts topicCounts) {}
+            FutureEventTimes futureTimes,
+            SegmentUsage usage,
+            @Nullable TopicCounts topicCounts) {}
 
-/** Asks where the first events at or after {@code timeMicros} are in segments. The result is {@link TimeOffsets}. */
-@TypeId(1140)
-record FindTimeOffsets(List<Long> segmentIds, long timeMicros) implements SegmentMessage {}
+    /** Asks where the first events at or after {@code timeMicros} are in segments. The result is {@link TimeOffsets}. */
+    @TypeId(1140)
+    record FindTimeOffsets(List<Long> segmentIds, long timeMicros) implements SegmentMessage {}
 
-/** {@code bounds} are in the order of the request. */
-@TypeId(1141)
-record TimeOffsets(List<OffsetBounds> bounds) implements SegmentMessage {}
+    /** {@code bounds} are in the order of the request. */
+    @TypeId(1141)
+    record TimeOffsets(List<OffsetBounds> bounds) implements SegmentMessage {}
 
-/** Both are included. Without such an event, both are the segment's end. */
-record OffsetBounds(long minOffset, long maxOffset) {}
+    /** Both are included. Without such an event, both are the segment's end. */
+    record OffsetBounds(long minOffset, long maxOffset) {}
 
     /**
      * The size of a segment's events, and how many are in object storage.

@@ -17,7 +17,7 @@ public record Handoff(
         List<WriterEntry> writerEntries,
         @Nullable PartitionState partition,
         int expiryHorizon,
-TopicCounts.@Nullable Parent counts) {
+        TopicCounts.@Nullable Parent counts) {
     /** The size at which writer entries, whose number has no limit, continue in another message. A page takes a loop about 2 ms. */
     public static final int PAGE_BYTES = 128 << 10;
 

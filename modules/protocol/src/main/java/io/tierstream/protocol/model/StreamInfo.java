@@ -1,8 +1,8 @@
 package io.tierstream.protocol.model;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.tierstream.protocol.codec.Since;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identity and settings of a stream.
@@ -19,11 +19,12 @@ public record StreamInfo(
         StreamConfig config,
         long configVersion,
         @Since(3) long nonce,
-@Since(4) @Nullable Topic storedTopic) {
+        @Since(4) @Nullable Topic storedTopic) {
 
-/** Describes a stream from before format version 4. */
-public StreamInfo(long streamId, String name, StreamConfig config, long configVersion, long nonce) {
-this(streamId, name, config, configVersion, nonce, null); }
+    /** Describes a stream from before format version 4. */
+    public StreamInfo(long streamId, String name, StreamConfig config, long configVersion, long nonce) {
+        this(streamId, name, config, configVersion, nonce, null);
+    }
 
     /** Describes a stream whose nonce is unknown. */
     public StreamInfo(long streamId, String name, StreamConfig config, long configVersion) {
@@ -31,21 +32,22 @@ this(streamId, name, config, configVersion, nonce, null); }
     }
 
     public StreamInfo withNonce(long newNonce) {
-        return new StreamInfo(streamId, name, config, configVersion, newNonce, storedTopic); }
+        return new StreamInfo(streamId, name, config, configVersion, newNonce, storedTopic);
+    }
 
-/** Returns the number of partitions that Kafka clients see. */
-public int countPartitions() {
-return config.isPartitioned() ? config.partitionCount() : getTopic().getPartitionCount();
-}
+    /** Returns the number of partitions that Kafka clients see. */
+    public int countPartitions() {
+        return config.isPartitioned() ? config.partitionCount() : getTopic().getPartitionCount();
+    }
 
-public Topic getTopic() {
-return Objects.requireNonNullElse(storedTopic, Topic.LEGACY);
-}
+    public Topic getTopic() {
+        return Objects.requireNonNullElse(storedTopic, Topic.LEGACY);
+    }
 
-/** Returns the next version of the settings. */
-public StreamInfo withSettings(StreamConfig newConfig, Topic newTopic) {
-return new StreamInfo(streamId, name, newConfig, configVersion + 1, nonce, newTopic);
-}
+    /** Returns the next version of the settings. */
+    public StreamInfo withSettings(StreamConfig newConfig, Topic newTopic) {
+        return new StreamInfo(streamId, name, newConfig, configVersion + 1, nonce, newTopic);
+    }
 
     /** Returns whether {@code otherNonce} can be this stream's. Only a stream that precedes version 3 can have an unknown one. */
     public boolean matchesNonce(long otherNonce) {

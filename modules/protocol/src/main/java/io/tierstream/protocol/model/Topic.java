@@ -4,9 +4,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How Kafka clients see a stream. Each partition of an ordered or hashed stream is a range of routing bytes. Its events are those of
  * the segments that overlap the range, sorted by append time, segment id and offset, and an event's Kafka offset is its rank in that
@@ -92,7 +93,11 @@ public record Topic(List<Bytes> boundaries, List<Numbering> numberings, List<Set
 
     /** Returns the append time from which {@code numbering} has been replaced, or {@link Long#MAX_VALUE}. */
     public long getEndMicros(Numbering numbering) {
-        return numberings.stream().filter(next -> next.originOffset > numbering.originOffset).mapToLong(Numbering::fromMicros).findFirst().orElse(Long.MAX_VALUE);
+        return numberings.stream()
+                .filter(next -> next.originOffset > numbering.originOffset)
+                .mapToLong(Numbering::fromMicros)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Returns this topic with other partitions, in which all events have new offsets. */
@@ -120,30 +125,37 @@ public record Topic(List<Bytes> boundaries, List<Numbering> numberings, List<Set
         long originOffset = Math.multiplyExact(generation, ORIGINS_PER_GENERATION * ORIGIN_INTERVAL)
                 + (clusterId.hashCode() & 0xFFFF) * PartitionState.SKIP_UNIT;
         long fromMicros = numberings.stream()
-                .filter(numbering -> numbering.originOffset > oldestOriginOffset || numbering.originOffset == originOffset)
+                .filter(numbering ->
+                        numbering.originOffset > oldestOriginOffset || numbering.originOffset == originOffset)
                 .mapToLong(Numbering::fromMicros)
                 .reduce(lossMicros, Math::min);
         Stream<Numbering> earlier = numberings.stream()
                 .filter(numbering -> numbering.originOffset < originOffset)
                 .map(numbering -> new Numbering(numbering.originOffset, Math.min(numbering.fromMicros, fromMicros)));
         return new Topic(
-                boundaries, Stream.concat(earlier, Stream.of(new Numbering(originOffset, fromMicros))).toList(), settings);
+                boundaries,
+                Stream.concat(earlier, Stream.of(new Numbering(originOffset, fromMicros)))
+                        .toList(),
+                settings);
     }
 
     /** Drops the numberings before that of {@code minOriginOffset}, and those that end by {@code expiryMicros}. */
-public Topic withoutExpiredNumberings(long minOriginOffset, long expiryMicros) {
-List<Numbering> kept = new ArrayList<>(numberings);
-kept.removeIf(numbering -> numbering.originOffset < minOriginOffset || getEndMicros(numbering) <= expiryMicros);
-kept.set(0, new Numbering(kept.get(0).originOffset, Long.MIN_VALUE));
-return new Topic(boundaries, kept, settings);
-}
+    public Topic withoutExpiredNumberings(long minOriginOffset, long expiryMicros) {
+        List<Numbering> kept = new ArrayList<>(numberings);
+        kept.removeIf(numbering -> numbering.originOffset < minOriginOffset || getEndMicros(numbering) <= expiryMicros);
+        kept.set(0, new Numbering(kept.get(0).originOffset, Long.MIN_VALUE));
+        return new Topic(boundaries, kept, settings);
+    }
 
-public Topic withSettings(List<Setting> changes) {
+    public Topic withSettings(List<Setting> changes) {
         Map<String, Setting> settingsByName = new TreeMap<>();
-        Stream.concat(settings.stream(), changes.stream()).forEach(setting -> settingsByName.put(setting.name, setting));
+        Stream.concat(settings.stream(), changes.stream())
+                .forEach(setting -> settingsByName.put(setting.name, setting));
         return new Topic(
                 boundaries,
                 numberings,
-                settingsByName.values().stream().filter(setting -> setting.value != null).toList());
+                settingsByName.values().stream()
+                        .filter(setting -> setting.value != null)
+                        .toList());
     }
 }

@@ -3,6 +3,7 @@ package io.tierstream.protocol.model;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a segment of an ordered or hashed stream inherits, so that a rank in a {@link Topic} follows from the segments that are being
  * read. In each partition, a sealed segment adds its count and its events to its <em>heir</em>: the successor with its first key of that
@@ -13,19 +14,22 @@ import org.jspecify.annotations.Nullable;
  */
 public record TopicCounts(long originOffset, List<Long> baseCounts) {
     /** What a sealed segment passes on. {@code counts} is null if it was activated before format version 4. */
-    public record Parent(KeyRange range, long eventCount, @Nullable TopicCounts counts) {}
+    public record Parent(
+            KeyRange range, long eventCount, @Nullable TopicCounts counts) {}
 
     /** Returns the counts of a segment with {@code range}, given all its parents. */
     public static TopicCounts inheritCounts(Topic topic, KeyRange range, List<Parent> parents) {
         long originOffset = topic.getLastNumbering().originOffset();
         List<Long> baseCounts = new ArrayList<>(1);
         for (int partition = topic.findPartition(range.start());
-                partition < topic.getPartitionCount() && topic.getRange(partition).overlaps(range);
+                partition < topic.getPartitionCount()
+                        && topic.getRange(partition).overlaps(range);
                 partition++) {
             long baseCount = 0;
             for (Parent parent : parents) {
                 if (isHeir(range, parent.range, topic.getRange(partition))) {
-                    baseCount += parent.eventCount + getBaseCount(parent.counts, originOffset, topic, parent.range, partition);
+                    baseCount += parent.eventCount
+                            + getBaseCount(parent.counts, originOffset, topic, parent.range, partition);
                 }
             }
             baseCounts.add(baseCount);

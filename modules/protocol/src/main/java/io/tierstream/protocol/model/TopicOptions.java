@@ -1,9 +1,10 @@
 package io.tierstream.protocol.model;
 
 import java.nio.ByteBuffer;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+
 /**
  * What a user sets of a stream's {@link Topic}. Without boundaries and a count, an existing stream keeps its partitions. A new one then has
  * those of its split keys, or if it has none, 12 with hashed routing and one with ordered routing.
@@ -53,13 +54,16 @@ public record TopicOptions(List<Bytes> boundaryKeys, int partitionCount, List<To
         if (!boundaryKeys.isEmpty() && routing != Routing.ORDERED) {
             throw createError("topic boundaries need routing=ORDERED, not %s".formatted(routing));
         }
-        if (partitionCount != 0 && routing != Routing.HASHED && !(partitionCount == 1 && routing == Routing.ORDERED && boundaryKeys.isEmpty())) {
+        if (partitionCount != 0
+                && routing != Routing.HASHED
+                && !(partitionCount == 1 && routing == Routing.ORDERED && boundaryKeys.isEmpty())) {
             throw createError("topic partitions=%d needs routing=HASHED, not %s".formatted(partitionCount, routing));
         }
         List<Bytes> keys = boundaryKeys.stream().sorted().distinct().toList();
         int count = partitionCount == 0 ? keys.size() + 1 : partitionCount;
         Limits.checkRange("the topic's partition count", count, 1, Topic.MAX_PARTITION_COUNT);
-        keys.forEach(key -> Limits.checkRange("the length of a topic boundary", key.getLength(), 1, Limits.MAX_KEY_BYTES));
+        keys.forEach(
+                key -> Limits.checkRange("the length of a topic boundary", key.getLength(), 1, Limits.MAX_KEY_BYTES));
         Limits.checkRange("the total length of the topic boundaries", countBytes(keys), 0, Topic.MAX_BOUNDARY_BYTES);
         return partitionCount == 0
                 ? keys

@@ -41,7 +41,7 @@ public final class ScratchCluster {
 
     private static final int NODE_ID = 0;
     private static final String HOST = "127.0.0.1";
-    
+
     private static final long MEMORY_BYTES = 256 << 20;
     private static final long CLOSE_TIMEOUT_SECONDS = 5;
 

@@ -1,8 +1,8 @@
 package io.tierstream.simulation.history;
 
+import io.tierstream.client.ReaderOptions;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.Topic;
-import io.tierstream.client.ReaderOptions;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ public final class History {
     private final List<AppendOperation> appends = new ArrayList<>();
     private final List<ReadOperation> reads = new ArrayList<>();
     private final List<TopicRead> topicReads = new ArrayList<>();
-private @Nullable GroupHistory group;
+    private @Nullable GroupHistory group;
     private long tick;
 
     /**
@@ -45,22 +45,26 @@ private @Nullable GroupHistory group;
     }
 
     /** Records that a reader of a Kafka partition is about to seek. */
-public TopicRead startTopicRead(StreamInfo stream, int partition, TopicRead.Seek seek, long argument) {
-var read = new TopicRead(this, stream, partition, seek, argument);
-topicReads.add(read);
-return read;
-}
+    public TopicRead startTopicRead(StreamInfo stream, int partition, TopicRead.Seek seek, long argument) {
+        var read = new TopicRead(this, stream, partition, seek, argument);
+        topicReads.add(read);
+        return read;
+    }
 
-/** Returns the offsets that readers have received in a partition of {@code topic}. */
-public List<Long> collectTopicOffsets(Topic topic, int partition) {
-return topicReads.stream().filter(read -> read.partition == partition && read.stream.getTopic().equals(topic)).flatMap(read -> read.eventsByOffset.keySet().stream()).toList();
-}
+    /** Returns the offsets that readers have received in a partition of {@code topic}. */
+    public List<Long> collectTopicOffsets(Topic topic, int partition) {
+        return topicReads.stream()
+                .filter(read ->
+                        read.partition == partition && read.stream.getTopic().equals(topic))
+                .flatMap(read -> read.eventsByOffset.keySet().stream())
+                .toList();
+    }
 
-List<TopicRead> getTopicReads() {
-return topicReads;
-}
+    List<TopicRead> getTopicReads() {
+        return topicReads;
+    }
 
-/** Returns the history of the stream's reader group. The group is checked if this has been called. */
+    /** Returns the history of the stream's reader group. The group is checked if this has been called. */
     public GroupHistory getGroup() {
         if (group == null) {
             group = new GroupHistory(this);

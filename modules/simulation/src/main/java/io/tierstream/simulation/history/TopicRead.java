@@ -1,13 +1,13 @@
 package io.tierstream.simulation.history;
 
-import io.tierstream.protocol.model.Bytes;
-import java.util.stream.Collectors;
 import io.tierstream.client.Event;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.simulation.history.Violation.Kind;
 import java.util.NavigableMap;
 import java.util.Set;
-import io.tierstream.protocol.model.StreamInfo;
 import java.util.TreeMap;
-import io.tierstream.simulation.history.Violation.Kind;
+import java.util.stream.Collectors;
 
 /** The lifetime of one reader of a Kafka partition in a {@link History}. */
 public final class TopicRead {
@@ -47,21 +47,27 @@ public final class TopicRead {
 
     public void recordEvent(long offset, Event event) {
         if (eventsByOffset.ceilingKey(offset) != null) {
-            throw new Violation(Kind.WRONG_ORDER, "%s received offset=%d after %d".formatted(this, offset, eventsByOffset.lastKey()));
+            throw new Violation(
+                    Kind.WRONG_ORDER,
+                    "%s received offset=%d after %d".formatted(this, offset, eventsByOffset.lastKey()));
         }
         eventsByOffset.put(offset, event);
     }
 
     /** Returns whether a reader from the start has received every acknowledged event of its partition. */
     public boolean hasReadAllAcknowledgedEvents() {
-        Set<Integer> eventIds = eventsByOffset.values().stream().map(EventContent::parseEventId).collect(Collectors.toSet());
+        Set<Integer> eventIds =
+                eventsByOffset.values().stream().map(EventContent::parseEventId).collect(Collectors.toSet());
         return history.getAppends().stream()
-                .filter(append -> append.isAcknowledged() && selectsKey(append.getContent().getOrderingKey()))
+                .filter(append -> append.isAcknowledged()
+                        && selectsKey(append.getContent().getOrderingKey()))
                 .allMatch(append -> eventIds.contains(append.eventId));
     }
 
     boolean selectsKey(Bytes key) {
-        return stream.getTopic().getRange(partition).contains(stream.config().routing().getRoutingBytes(key.getArray()));
+        return stream.getTopic()
+                .getRange(partition)
+                .contains(stream.config().routing().getRoutingBytes(key.getArray()));
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.tierstream.simulation.workload;
 
-import io.tierstream.protocol.model.Routing;
-import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.client.StreamDescription;
 import io.tierstream.client.StreamUpdate;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
@@ -9,6 +7,8 @@ import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.simulation.history.Violation;
 import io.tierstream.simulation.swarm.Choices;
 import io.tierstream.simulation.workload.TestStream.Phase;
@@ -23,7 +23,10 @@ final class AdminActor implements Actor {
         SPLIT,
         MERGE,
         SPLIT_AND_MERGE,
-        FLUSH, UPDATE, PARTITION }
+        FLUSH,
+        UPDATE,
+        PARTITION
+    }
 
     private final TestStream stream;
     private final Choices choices;
@@ -31,14 +34,15 @@ final class AdminActor implements Actor {
     private final int maxIntervalMillis;
     private Operation operation = Operation.CREATE;
     private int partitionChangeCount;
-private boolean finished;
+    private boolean finished;
 
     AdminActor(TestStream stream) {
         this.stream = stream;
         this.choices = stream.choices;
         this.operations = choices.chooseSubset(
-                List.of(Operation.SPLIT, Operation.MERGE, Operation.SPLIT_AND_MERGE, Operation.FLUSH, Operation.UPDATE), 0.7);
-this.partitionChangeCount = choices.chooseOne(List.of(0, 0, 0, 2));
+                List.of(Operation.SPLIT, Operation.MERGE, Operation.SPLIT_AND_MERGE, Operation.FLUSH, Operation.UPDATE),
+                0.7);
+        this.partitionChangeCount = choices.chooseOne(List.of(0, 0, 0, 2));
         this.maxIntervalMillis = choices.chooseMagnitude(200, 3000);
     }
 
@@ -50,10 +54,10 @@ this.partitionChangeCount = choices.chooseOne(List.of(0, 0, 0, 2));
         }
         operation = stream.created ? choices.chooseOne(operations) : Operation.CREATE;
         if (stream.created && partitionChangeCount > 0 && choices.chooseBoolean(0.3)) {
-partitionChangeCount--;
-operation = Operation.PARTITION;
-}
-stream.manualScaleCount += operation == Operation.SPLIT || isMerging() ? 1 : 0;
+            partitionChangeCount--;
+            operation = Operation.PARTITION;
+        }
+        stream.manualScaleCount += operation == Operation.SPLIT || isMerging() ? 1 : 0;
         switch (operation) {
             case CREATE ->
                 awaitResult(
@@ -68,10 +72,13 @@ stream.manualScaleCount += operation == Operation.SPLIT || isMerging() ? 1 : 0;
                         client.admin().getLayout(stream.name).thenCompose(layout -> mergeSegments(client, layout)),
                         _ -> {});
             case PARTITION -> {
-stream.topicDense = false;
-awaitResult(client, client.admin().updateStream(stream.name, new StreamUpdate(null, null, null), chooseTopic()), _ -> {});
-}
-case FLUSH -> flushStream(client);
+                stream.topicDense = false;
+                awaitResult(
+                        client,
+                        client.admin().updateStream(stream.name, new StreamUpdate(null, null, null), chooseTopic()),
+                        _ -> {});
+            }
+            case FLUSH -> flushStream(client);
             case UPDATE -> {
                 var update = new StreamUpdate(
                         (long) choices.chooseMagnitude(4000, 200_000),
@@ -100,10 +107,12 @@ case FLUSH -> flushStream(client);
     }
 
     private TopicOptions chooseTopic() {
-return stream.config.routing() == Routing.HASHED ? TopicOptions.ofPartitionCount(choices.chooseInt(1, 3)) : TopicOptions.ofBoundaries(chooseSplitKeys(0.05));
-}
+        return stream.config.routing() == Routing.HASHED
+                ? TopicOptions.ofPartitionCount(choices.chooseInt(1, 3))
+                : TopicOptions.ofBoundaries(chooseSplitKeys(0.05));
+    }
 
-private List<Bytes> chooseSplitKeys(double probability) {
+    private List<Bytes> chooseSplitKeys(double probability) {
         List<Bytes> keys = choices.chooseSubset(stream.keys, probability);
         return (keys.isEmpty() && stream.created ? List.of(choices.chooseOne(stream.keys)) : keys)
                 .stream().filter(key -> key.getLength() > 0).toList();
@@ -126,7 +135,7 @@ private List<Bytes> chooseSplitKeys(double probability) {
                         .sorted()
                         .toList();
         stream.topicDense &= mergeBoundaries.stream().noneMatch(layout.stream().getTopic()::hasBoundary);
-var request = new ScaleStream(
+        var request = new ScaleStream(
                 choices.getRandom().nextLong(),
                 stream.name,
                 layout.stream().streamId(),

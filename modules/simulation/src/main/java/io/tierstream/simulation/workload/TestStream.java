@@ -44,8 +44,8 @@ final class TestStream {
     Phase phase = Phase.RUNNING;
     boolean created;
 
-/** False once a segment may span Kafka partitions. */
-boolean topicDense = true;
+    /** False once a segment may span Kafka partitions. */
+    boolean topicDense = true;
 
     int manualScaleCount;
 

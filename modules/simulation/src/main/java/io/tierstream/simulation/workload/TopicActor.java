@@ -1,33 +1,32 @@
 package io.tierstream.simulation.workload;
 
-import java.util.ArrayDeque;
-import io.tierstream.simulation.swarm.Choices;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
-import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.client.Event;
-import io.tierstream.simulation.history.EventContent;
-import io.tierstream.client.topic.EventLeases;
-import java.util.concurrent.Executor;
-import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.client.partition.LayoutCache;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import io.tierstream.client.partition.PartitionClient;
+import io.tierstream.client.topic.EventLeases;
 import io.tierstream.client.topic.PartitionListener;
 import io.tierstream.client.topic.PartitionMerger;
 import io.tierstream.client.topic.RangePartition;
 import io.tierstream.client.topic.RankCut;
 import io.tierstream.client.topic.SegmentFeed;
-import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.client.topic.TimestampScan;
-import io.tierstream.protocol.model.Topic;
 import io.tierstream.client.topic.TopicClient;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.Topic;
+import io.tierstream.simulation.history.EventContent;
 import io.tierstream.simulation.history.TopicRead;
 import io.tierstream.simulation.history.TopicRead.Seek;
-import io.tierstream.simulation.history.Violation;
+import io.tierstream.simulation.swarm.Choices;
 import io.tierstream.simulation.workload.TestStream.Phase;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the Kafka partitions of a stream as the listener does for one connection: a few at a time, each from a seeded position, through one
@@ -88,7 +87,8 @@ final class TopicActor implements Actor {
             return;
         }
         boolean last = stream.phase != Phase.RUNNING;
-        Runnable next = () -> clients.process.loop().schedule(choices.chooseNanos(30, 500), () -> openReadersPeriodically(clients));
+        Runnable next = () ->
+                clients.process.loop().schedule(choices.chooseNanos(30, 500), () -> openReadersPeriodically(clients));
         if (!stream.created || (last && lastReader != null && !lastReader.closed)) {
             next.run();
             return;
@@ -97,7 +97,8 @@ final class TopicActor implements Actor {
                 clients.process.admin().getLayout(stream.name),
                 layout -> {
                     if (!closed) {
-                        Reader reader = openReader(clients, layout, last ? Seek.START : choices.chooseOne(List.of(Seek.values())));
+                        Reader reader = openReader(
+                                clients, layout, last ? Seek.START : choices.chooseOne(List.of(Seek.values())));
                         lastReader = last ? reader : null;
                     }
                     next.run();
@@ -113,7 +114,9 @@ final class TopicActor implements Actor {
             readers.remove().close();
         }
         Topic topic = layout.stream().getTopic();
-        int index = topic.findPartition(stream.config.routing().getRoutingBytes(choices.chooseOne(stream.keys).getArray()));
+        int index = topic.findPartition(stream.config
+                .routing()
+                .getRoutingBytes(choices.chooseOne(stream.keys).getArray()));
         List<Long> offsets = stream.history.collectTopicOffsets(topic, index);
         List<Long> times = stream.appendTimesMicros;
         Seek seek = (chosenSeek == Seek.OFFSET && offsets.isEmpty()) || times.isEmpty() ? Seek.START : chosenSeek;
@@ -121,7 +124,10 @@ final class TopicActor implements Actor {
             case START, END -> 0;
             case OFFSET -> choices.chooseOne(offsets);
             case TIME -> choices.chooseOne(times) + choices.chooseInt(-1, 1);
-            case TIMESTAMP -> choices.chooseBoolean(0.5) ? choices.chooseOne(times) : EventContent.END_EVENT_TIME_MICROS >> choices.chooseInt(0, 6);
+            case TIMESTAMP ->
+                choices.chooseBoolean(0.5)
+                        ? choices.chooseOne(times)
+                        : EventContent.END_EVENT_TIME_MICROS >> choices.chooseInt(0, 6);
         };
         var partition = new RangePartition(clients.topics, layout, index);
         var reader = new Reader(clients, stream.history.startTopicRead(layout.stream(), index, seek, argument));
@@ -131,11 +137,14 @@ final class TopicActor implements Actor {
             case START -> reader.startAt(partition, partition.findStart(), 0);
             case END -> reader.startAt(partition, partition.findEnd(), 0);
             case TIME -> reader.startAt(partition, partition.findTime(argument), 0);
-            case OFFSET -> reader.startAt(
-                    partition,
-                    partition.findOffset(argument, choices.chooseBoolean(0.5))
-                            .thenApply(found -> found.orElseThrow(() -> new TierstreamException(ErrorCode.INVALID_ARGUMENT, "the offset is out of range"))),
-                    argument);
+            case OFFSET ->
+                reader.startAt(
+                        partition,
+                        partition
+                                .findOffset(argument, choices.chooseBoolean(0.5))
+                                .thenApply(found -> found.orElseThrow(() -> new TierstreamException(
+                                        ErrorCode.INVALID_ARGUMENT, "the offset is out of range"))),
+                        argument);
             case TIMESTAMP -> reader.awaitMatch(TimestampScan.findEvent(partition, argument));
         }
         return reader;
@@ -162,14 +171,16 @@ final class TopicActor implements Actor {
                         if (!closed) {
                             read.recordOpened();
                             closeAction = new PartitionMerger(partition, cut, offset, clients.feed, this)::close;
-                            stream.coverage.addToCounter("topic.mergedSegments", cut.positions().size() - 1);
+                            stream.coverage.addToCounter(
+                                    "topic.mergedSegments", cut.positions().size() - 1);
                         }
                     },
                     error -> onFailure(error, true));
         }
 
         void awaitMatch(CompletableFuture<Optional<TimestampScan.Match>> search) {
-            closeAction = () -> search.completeExceptionally(new TierstreamException(ErrorCode.UNAVAILABLE, "the reader has closed"));
+            closeAction = () -> search.completeExceptionally(
+                    new TierstreamException(ErrorCode.UNAVAILABLE, "the reader has closed"));
             clients.process.handleOutcome(
                     search,
                     found -> {

@@ -1,8 +1,8 @@
 package io.tierstream.simulation.workload;
 
-import io.tierstream.simulation.history.TopicChecker;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.simulation.history.HistoryChecker;
+import io.tierstream.simulation.history.TopicChecker;
 import io.tierstream.simulation.swarm.Choices;
 import io.tierstream.simulation.swarm.Coverage;
 import io.tierstream.simulation.workload.TestStream.Phase;
@@ -43,10 +43,11 @@ public final class Workload {
                 actors.add(new AdminActor(stream));
             }
             for (int index = choices.chooseOne(List.of(0, 0, 2, 3)); index > 0; index--) {
-                actors.add(new GroupActor(stream)); }
-if (choices.chooseBoolean(0.5)) {
-actors.add(new TopicActor(stream));
-}
+                actors.add(new GroupActor(stream));
+            }
+            if (choices.chooseBoolean(0.5)) {
+                actors.add(new TopicActor(stream));
+            }
         }
         if (choices.chooseBoolean(0.25)) {
             actors.add(new PartitionActor(streams.getFirst()));
@@ -97,7 +98,7 @@ actors.add(new TopicActor(stream));
     /** Checks the history of each stream, after a {@link Verifier} has read it to the end. */
     public void checkHistories() {
         streams.forEach(stream -> HistoryChecker.checkHistory(stream.history));
-streams.forEach(stream -> TopicChecker.checkHistory(stream.history, stream.topicDense));
+        streams.forEach(stream -> TopicChecker.checkHistory(stream.history, stream.topicDense));
     }
 
     /** Like {@link #checkHistories}, but without the reader groups, which need not have finished. */

@@ -111,7 +111,7 @@ public final class HistoryGenerator {
                 false,
                 segment.firstAppendTimeMicros(),
                 segment.sealTimeMicros(),
-segment.topicCounts());
+                segment.topicCounts());
         var totals = new SliceTotals(root.summary().storedBytes(), startMicros, 0, 0, 0);
         var longStream = new StreamSnapshot(
                 stream.stream(), List.of(), List.of(longSegment), 0, 0, totals, Long.MIN_VALUE, List.of(), false);

@@ -1,6 +1,5 @@
 package io.tierstream.store.container;
 
-import io.tierstream.store.read.TimeOffsetSearch;
 import io.tierstream.protocol.message.FenceMessage;
 import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
@@ -58,6 +57,7 @@ import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.LogTruncator;
 import io.tierstream.store.read.ReadService;
 import io.tierstream.store.read.SubscriptionLimit;
+import io.tierstream.store.read.TimeOffsetSearch;
 import io.tierstream.store.restore.RestoreService;
 import io.tierstream.store.retention.RetentionService;
 import io.tierstream.store.state.Segment;
@@ -203,8 +203,12 @@ final class ContainerServices {
         if (request.body() instanceof ListChunks listing) {
             Tasks.handleOutcome(context.loop(), catalog.listChunks(listing), sender::accept, errorSender);
         } else if (request.body() instanceof SegmentMessage.FindTimeOffsets query) {
-Tasks.handleOutcome(context.loop(), TimeOffsetSearch.findOffsets(context.state(), catalog, query), sender::accept, errorSender);
-} else if (request.body() instanceof FingerprintMessage query) {
+            Tasks.handleOutcome(
+                    context.loop(),
+                    TimeOffsetSearch.findOffsets(context.state(), catalog, query),
+                    sender::accept,
+                    errorSender);
+        } else if (request.body() instanceof FingerprintMessage query) {
             Tasks.handleOutcome(context.loop(), fingerprints.executeRequest(query), sender::accept, errorSender);
         } else if (request.body() instanceof IcebergMessage.ContainerRequest query) {
             Tasks.handleOutcome(context.loop(), catalog.executeRequest(query), sender::accept, errorSender);

@@ -1,8 +1,5 @@
 package io.tierstream.store.container;
 
-import java.util.Objects;
-import io.tierstream.protocol.model.Topic;
-import io.tierstream.protocol.model.TopicCounts;
 import io.tierstream.protocol.message.RestoreMessage.RecreateSegments;
 import io.tierstream.protocol.message.SegmentMessage;
 import io.tierstream.protocol.message.SegmentMessage.CreateSegments;
@@ -17,6 +14,8 @@ import io.tierstream.protocol.model.PartitionState;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.Topic;
+import io.tierstream.protocol.model.TopicCounts;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.store.append.AppendService;
 import io.tierstream.store.log.ContainerContext;
@@ -35,6 +34,7 @@ import io.tierstream.store.state.StoredStream;
 import io.tierstream.store.state.WriterTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** The steps of a scaling operation in one container. Each is idempotent, and a delayed one cannot undo a later one. */
 final class SegmentLifecycle {
@@ -128,8 +128,8 @@ final class SegmentLifecycle {
             return;
         }
         Topic topic = segment.getStream().getTopic();
-// The ranks before a restore's numbering are final.
-long lastAppendTimeMicros = Math.max(topic.getLastNumbering().fromMicros(), 0);
+        // The ranks before a restore's numbering are final.
+        long lastAppendTimeMicros = Math.max(topic.getLastNumbering().fromMicros(), 0);
         int expiryHorizon = 0;
         List<WriterEntry> entries = new ArrayList<>();
         for (Handoff handoff : handoffs) {
@@ -144,8 +144,18 @@ long lastAppendTimeMicros = Math.max(topic.getLastNumbering().fromMicros(), 0);
         if (partition != null) {
             partition = partition.skipLostOffsets(handoffs.getFirst().segmentId(), segmentId);
         }
-        TopicCounts counts = segment.getStream().config().isPartitioned() ? null : TopicCounts.inheritCounts(topic, segment.getRange(), handoffs.stream().map(Handoff::counts).filter(Objects::nonNull).toList());
-context.writer().appendRecord(new SegmentActivated(segmentId, lastAppendTimeMicros, entries, partition, expiryHorizon, counts));
+        TopicCounts counts = segment.getStream().config().isPartitioned()
+                ? null
+                : TopicCounts.inheritCounts(
+                        topic,
+                        segment.getRange(),
+                        handoffs.stream()
+                                .map(Handoff::counts)
+                                .filter(Objects::nonNull)
+                                .toList());
+        context.writer()
+                .appendRecord(new SegmentActivated(
+                        segmentId, lastAppendTimeMicros, entries, partition, expiryHorizon, counts));
     }
 
     void inheritWriterEntries(long segmentId, List<WriterEntry> entries) {
@@ -205,7 +215,8 @@ context.writer().appendRecord(new SegmentActivated(segmentId, lastAppendTimeMicr
                         lastAppendTimeMicros,
                         page.entries(),
                         last ? segment.createSuccessorState() : null,
-                        segment.getExpiryHorizon(), segment.createParentCounts()),
+                        segment.getExpiryHorizon(),
+                        segment.createParentCounts()),
                 last ? null : page.endHash());
     }
 

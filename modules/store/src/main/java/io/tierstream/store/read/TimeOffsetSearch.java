@@ -1,25 +1,28 @@
 package io.tierstream.store.read;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tierstream.protocol.message.SegmentMessage.FindTimeOffsets;
 import io.tierstream.protocol.message.SegmentMessage.OffsetBounds;
 import io.tierstream.protocol.message.SegmentMessage.TimeOffsets;
-import io.tierstream.store.catalog.Catalog;
-import java.util.concurrent.CompletableFuture;
-import io.tierstream.store.state.ContainerState;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.store.catalog.Catalog;
+import io.tierstream.store.index.Tasks;
+import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.state.RetentionState;
 import io.tierstream.store.state.Run;
 import io.tierstream.store.state.Segment;
-import io.tierstream.protocol.model.Slice;
-import io.tierstream.store.index.Tasks;
 import io.tierstream.store.state.StoreRecord.TieredPrefix;
-import io.tierstream.protocol.model.TierstreamException;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.concurrent.CompletableFuture;
+
 /** Serves {@link FindTimeOffsets} from the index and the runs, without reading an event. */
 public final class TimeOffsetSearch {
     private TimeOffsetSearch() {}
 
-    public static CompletableFuture<TimeOffsets> findOffsets(ContainerState state, Catalog catalog, FindTimeOffsets request) {
+    public static CompletableFuture<TimeOffsets> findOffsets(
+            ContainerState state, Catalog catalog, FindTimeOffsets request) {
         return Tasks.mapInParallel(
                         request.segmentIds(),
                         segmentId -> catalog.loadSegment(segmentId).thenCompose(loaded -> {
@@ -38,7 +41,11 @@ public final class TimeOffsetSearch {
             long minOffset = previous == null ? tiered.endOffset() : previous.getEndOffset();
             Run next = segment.findRun(minOffset);
 
-            return completedFuture(new OffsetBounds(minOffset, next == null || next.getWindow().getMinAppendTimeMicros() >= timeMicros ? minOffset : next.getEndOffset() - 1));
+            return completedFuture(new OffsetBounds(
+                    minOffset,
+                    next == null || next.getWindow().getMinAppendTimeMicros() >= timeMicros
+                            ? minOffset
+                            : next.getEndOffset() - 1));
         }
         return catalog.findSlices(segment, 0, timeMicros, 1).thenApply(slices -> {
             if (slices.isEmpty() || timeMicros < segment.getStartMicros()) {

@@ -1,6 +1,5 @@
 package io.tierstream.store.state;
 
-import io.tierstream.protocol.model.TopicCounts;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.chunk.ChunkMetadata;
 import io.tierstream.protocol.codec.RecordCodec;
@@ -14,6 +13,7 @@ import io.tierstream.protocol.model.PartitionState;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TopicCounts;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.store.index.IndexEntry;
 import io.tierstream.store.index.IndexEntry.FingerprintEntry;
@@ -298,7 +298,9 @@ public final class ContainerState {
             return Math.max(0, getGroupAndTableBytes() - previousBytes);
         }
         return record instanceof StoreRecord.WriterEntriesSaved
-                        || record instanceof AppendTimeAdvanced || record instanceof StoreRecord.ManifestConfirmed || record instanceof StoreRecord.FenceExtended
+                        || record instanceof AppendTimeAdvanced
+                        || record instanceof StoreRecord.ManifestConfirmed
+                        || record instanceof StoreRecord.FenceExtended
                 ? 0
                 : encodedBytes;
     }
@@ -318,7 +320,8 @@ public final class ContainerState {
                     long lastAppendTimeMicros,
                     List<WriterEntry> writerEntries,
                     PartitionState partition,
-                    int expiryHorizon, TopicCounts topicCounts) -> {
+                    int expiryHorizon,
+                    TopicCounts topicCounts) -> {
                 getSegmentForUpdate(segmentId)
                         .activate(lastAppendTimeMicros, writerEntries, partition, expiryHorizon, topicCounts, nowNanos);
                 activeSegmentCount++;

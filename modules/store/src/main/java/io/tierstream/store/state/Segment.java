@@ -1,6 +1,5 @@
 package io.tierstream.store.state;
 
-import io.tierstream.protocol.model.TopicCounts;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
@@ -14,6 +13,7 @@ import io.tierstream.protocol.model.PartitionState;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TopicCounts;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.state.StoreRecord.SavedWriterEntries;
@@ -48,7 +48,7 @@ public final class Segment {
     private Status status = Status.PENDING;
     private List<SegmentInfo> successors = List.of();
     private @Nullable PartitionOffsets partition;
-private @Nullable TopicCounts topicCounts;
+    private @Nullable TopicCounts topicCounts;
     private TieredPrefix tiered = new TieredPrefix(0, Long.MIN_VALUE);
     private long endOffset;
     private long appendedBytes;
@@ -80,7 +80,9 @@ private @Nullable TopicCounts topicCounts;
                 snapshot.lastAppendTimeMicros(),
                 WriterEntryPacker.unpackEntries(getRange().start(), snapshot.writerEntries(), sessions),
                 snapshot.partition(),
-                snapshot.expiryHorizon(), snapshot.topicCounts(), nowNanos);
+                snapshot.expiryHorizon(),
+                snapshot.topicCounts(),
+                nowNanos);
         handoffRetained |= snapshot.handoffRetained();
         status = snapshot.status();
         successors = snapshot.successors();
@@ -127,11 +129,11 @@ private @Nullable TopicCounts topicCounts;
     }
 
     /** Returns what the successors count, or null if the stream is partitioned. */
-public TopicCounts.@Nullable Parent createParentCounts() {
-return partition == null ? new TopicCounts.Parent(getRange(), endOffset, topicCounts) : null;
-}
+    public TopicCounts.@Nullable Parent createParentCounts() {
+        return partition == null ? new TopicCounts.Parent(getRange(), endOffset, topicCounts) : null;
+    }
 
-public Status getStatus() {
+    public Status getStatus() {
         return status;
     }
 
@@ -153,7 +155,9 @@ public Status getStatus() {
                         getTieredPrefix().endOffset(),
                         getTieredPrefix().lastAppendTimeMicros(),
                         firstAppendTimeMicros,
-                        sealTimeMicros), topicCounts); }
+                        sealTimeMicros),
+                topicCounts);
+    }
 
     public long getEndOffset() {
         return endOffset;
@@ -273,8 +277,10 @@ public Status getStatus() {
             long inheritedAppendTimeMicros,
             List<WriterEntry> writerEntries,
             @Nullable PartitionState partitionState,
-            int expiryHorizon, @Nullable TopicCounts inheritedCounts, long nowNanos) {
-topicCounts = inheritedCounts;
+            int expiryHorizon,
+            @Nullable TopicCounts inheritedCounts,
+            long nowNanos) {
+        topicCounts = inheritedCounts;
         if (getStream().config().isPartitioned()) {
             partition = new PartitionOffsets(
                     Objects.requireNonNullElse(partitionState, PartitionState.INITIAL), stream.getWriters());
@@ -436,5 +442,8 @@ topicCounts = inheritedCounts;
                 tiered,
                 getExpiryHorizon(),
                 handoffRetained,
-                firstAppendTimeMicros, sealTimeMicros, topicCounts); }
+                firstAppendTimeMicros,
+                sealTimeMicros,
+                topicCounts);
+    }
 }

@@ -1,6 +1,5 @@
 package io.tierstream.store.state;
 
-import io.tierstream.protocol.model.TopicCounts;
 import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
@@ -13,6 +12,7 @@ import io.tierstream.protocol.model.PartitionState;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TopicCounts;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.store.index.IndexEntry;
@@ -41,7 +41,8 @@ public sealed interface StoreRecord {
             List<WriterEntry> writerEntries,
             @Nullable PartitionState partition,
             @Since(2) int expiryHorizon,
-@Since(4) @Nullable TopicCounts topicCounts) implements StoreRecord {}
+            @Since(4) @Nullable TopicCounts topicCounts)
+            implements StoreRecord {}
 
     /** {@code timeMicros} is only reported, and orders nothing. */
     @TypeId(4)
@@ -273,7 +274,7 @@ public sealed interface StoreRecord {
             @Since(2) boolean handoffRetained,
             @Since(2) long firstAppendTimeMicros,
             @Since(2) long sealTimeMicros,
-@Since(4) @Nullable TopicCounts topicCounts) {}
+            @Since(4) @Nullable TopicCounts topicCounts) {}
 
     /** The events of a segment that have been tiered, whether or not they have been dropped since. */
     record TieredPrefix(long endOffset, long lastAppendTimeMicros) {}
