@@ -6,7 +6,7 @@ import io.tierstream.controller.membership.FailureDetector;
 import io.tierstream.controller.membership.FenceRelay;
 import io.tierstream.controller.membership.LossDeclarations;
 import io.tierstream.controller.membership.PositionBarrier;
-import io.tierstream.controller.membership.ProbationTracker;
+import io.tierstream.controller.membership.HealthTracker;
 import io.tierstream.controller.membership.ReachabilityProber;
 import io.tierstream.controller.membership.RollbackGuard;
 import io.tierstream.controller.retention.GroupScanner;
@@ -78,7 +78,7 @@ public final class Controller {
     private final FailureDetector detector;
     private final FenceRelay fenceRelay;
     private final CatalogGate catalogGate;
-    private final ProbationTracker probation;
+    private final HealthTracker health;
     private final ReachabilityProber prober;
     private final LogDiskMonitor diskMonitor;
     private final ContainerClient containers;
@@ -120,7 +120,7 @@ public final class Controller {
         this.detector = new FailureDetector(config, loop.getNanos());
         this.fenceRelay = new FenceRelay(detector);
         this.catalogGate = new CatalogGate(state, detector, fenceRelay);
-        this.probation = new ProbationTracker(detector);
+        this.health = new HealthTracker(detector);
         this.prober = new ReachabilityProber(loop, detector, agent.getNodeId());
         this.diskMonitor = new LogDiskMonitor(loop.getProblemRegistry());
         this.declarations = new LossDeclarations(agent::getStatePosition);
@@ -165,8 +165,8 @@ public final class Controller {
             diskMonitor.recordUnsyncedIndex(log.getUnsyncedIndex(), detector.getClockNanos());
             if (awaited.isEmpty()) { // Otherwise the views are those of a replay.
                 agent.setUnreachableNodeIds(prober.probeNodes(latestView));
-                probation.updateStores(latestView, leaderNodeId != ConsensusLog.NO_LEADER);
-                agent.setProbations(probation.listProbations());
+                health.updateStores(latestView, leaderNodeId != ConsensusLog.NO_LEADER);
+                agent.setProbations(health.listProbations());
             }
             distributeView();
             reconcileView();
@@ -184,7 +184,7 @@ public final class Controller {
         } else if (leader == null && guard.isStateConfirmed()) {
             setLeader(agent.getNodeId());
             LOG.info("nodeId={} leads the controller", leaderNodeId);
-            leader = new Leader(loop, config, leaderNodeId, state, detector, probation, log, containers, groupScanner);
+            leader = new Leader(loop, config, leaderNodeId, state, detector, health, log, containers, groupScanner);
             leader.submitCommand(new Command.BeginLeadership(loop.getRandom().nextLong(), false), _ -> {});
             leader.reconcileView();
             state.getStreams().getOperations().forEach(driver::startPhase);
@@ -248,7 +248,7 @@ public final class Controller {
     }
 
     private boolean isImpaired(int nodeId) {
-        return probation.isSlow(nodeId) || detector.hasProblem(nodeId, ProblemCode.CONTROLLER_DISK_STALLED);
+        return health.isSlow(nodeId) || detector.hasProblem(nodeId, ProblemCode.CONTROLLER_DISK_STALLED);
     }
 
     /** A voter without a leader may hold another cluster's data, and must not offer its view to a new node. */
@@ -348,7 +348,7 @@ public final class Controller {
                 awaited = "the controller has no leader; a majority of the voters %s must run and reach each other"
                         .formatted(getVoterIds());
             }
-            return new StatusBuilder(state.getCluster(), detector, probation).buildWithoutLeader(awaited);
+            return new StatusBuilder(state.getCluster(), detector, health).buildWithoutLeader(awaited);
         }
         if (quorumLost
                 && request instanceof DeclareNodeLost(long requestToken, int nodeId)

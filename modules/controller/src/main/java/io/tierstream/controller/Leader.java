@@ -5,7 +5,7 @@ import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.controller.membership.FailureDetector;
 import io.tierstream.controller.membership.MembershipManager;
 import io.tierstream.controller.membership.MovePreparer;
-import io.tierstream.controller.membership.ProbationTracker;
+import io.tierstream.controller.membership.HealthTracker;
 import io.tierstream.controller.membership.StopPermits;
 import io.tierstream.controller.membership.VoterManager;
 import io.tierstream.controller.retention.GroupScanner;
@@ -110,7 +110,7 @@ final class Leader {
             int nodeId,
             MetadataState state,
             FailureDetector detector,
-            ProbationTracker probation,
+            HealthTracker health,
             ConsensusLog log,
             ContainerClient containers,
             GroupScanner groupScanner) {
@@ -118,19 +118,20 @@ final class Leader {
         this.state = state;
         this.detector = detector;
         this.containers = containers;
-        this.statusBuilder = new StatusBuilder(state.getCluster(), detector, probation);
+        this.statusBuilder = new StatusBuilder(state.getCluster(), detector, health);
         this.proposer = new Proposer(loop, log);
+        var placement = new Placement(state, detector::isContainerReady, health::getWeight);
         this.membership = new MembershipManager(
                 config,
                 state.getCluster(),
                 detector,
-                probation,
+                health,
                 proposer,
+                placement::getLoad,
                 new MovePreparer(containers),
                 loop.getRandom());
         this.voters = new VoterManager(state.getCluster(), detector, proposer, log);
         this.stops = new StopPermits(state.getCluster(), detector, voters);
-        var placement = new Placement(state, detector::isContainerReady);
         this.admission = new GrowthAdmission(state, proposer, new SplitAdmission(state.getStreams(), containers));
         this.streamRequests = new StreamRequests(loop, state.getStreams(), state.getRequests(), placement, admission);
         this.updates = new UpdateRounds(loop, state.getStreams(), proposer);
@@ -150,6 +151,7 @@ final class Leader {
                 state,
                 placement,
                 containers,
+                health::listSlowNodeIds,
                 this::submitAutomaticEpoch,
                 admission::recordSpace);
     }

@@ -1,7 +1,7 @@
 package io.tierstream.controller;
 
 import io.tierstream.controller.membership.FailureDetector;
-import io.tierstream.controller.membership.ProbationTracker;
+import io.tierstream.controller.membership.HealthTracker;
 import io.tierstream.controller.membership.UnreachableContainers;
 import io.tierstream.controller.state.ClusterState;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
@@ -21,7 +21,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Builds the status of the cluster from one voter's state and heartbeats. */
-record StatusBuilder(ClusterState cluster, FailureDetector detector, ProbationTracker probation) {
+record StatusBuilder(ClusterState cluster, FailureDetector detector, HealthTracker health) {
     ClusterStatus buildAsLeader(int leaderNodeId, List<Problem> voterProblems) {
         List<ContainerStatus> statuses = new ArrayList<>(detector.getContainerStatuses(cluster.getView()));
         statuses.addAll(new UnreachableContainers(cluster, detector).createStatuses());
@@ -63,7 +63,7 @@ record StatusBuilder(ClusterState cluster, FailureDetector detector, ProbationTr
     private List<Problem> listNodeProblems() {
         ClusterView view = cluster.getView();
         List<Problem> problems = new ArrayList<>(detector.getReportedProblems(view));
-        problems.addAll(probation.listProblems());
+        problems.addAll(health.listProblems());
         for (Member member : view.members()) {
             int nodeId = member.node().nodeId();
             boolean required = view.voterIds().contains(nodeId)

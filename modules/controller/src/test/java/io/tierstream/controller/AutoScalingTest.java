@@ -12,6 +12,7 @@ import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,9 @@ class AutoScalingTest {
         assertThat(getLayout().segments())
                 .hasSizeBetween(220, 700)
                 .allMatch(segment -> containers.getLoad(segment) <= TARGET * 1.05);
-        assertStoresAreBalanced();
+        assertThat(getLoadsByNode()).hasSameSizeAs(cluster.nodes);
+        assertLoadsAreBalanced(getUsedContainerIds().stream().map(containers::getLoad).toList());
+        assertThat(getUsedContainerIds()).allMatch(containerId -> containers.cpuPercent.applyAsInt(containerId) < 80);
         runForSeconds(10);
         assertLayoutStaysFor(45);
     }
@@ -308,8 +311,11 @@ class AutoScalingTest {
     private void assertStoresAreBalanced() {
         Map<Integer, Double> loadsByNode = getLoadsByNode();
         assertThat(loadsByNode).hasSameSizeAs(cluster.nodes);
-        assertThat(Collections.max(loadsByNode.values()) / Collections.min(loadsByNode.values()))
-                .isLessThan(1.25);
+        assertLoadsAreBalanced(loadsByNode.values());
+    }
+
+    private static void assertLoadsAreBalanced(Collection<Double> loads) {
+        assertThat(Collections.max(loads) / Collections.min(loads)).isLessThan(1.25);
     }
 
     private void assertLayoutStaysFor(double seconds) {

@@ -83,6 +83,9 @@ final class FakeContainers {
     /** The latest time that the controller has made a lower bound on append times. */
     long maxClusterTimeMicros;
 
+    /** Those of the latest {@link GetLoad}. */
+    List<Integer> slowNodeIds = List.of();
+
     int checkpointCount;
 
     private final SimulatedWorld world;
@@ -173,7 +176,8 @@ final class FakeContainers {
                         containerId, (_, known) -> stream.configVersion() > known.configVersion() ? stream : known);
             case WriteCheckpoint _ -> checkpointCount++;
             case ExpireStream _, ConfirmObject _ -> {}
-            case GetLoad _ -> {
+            case GetLoad poll -> {
+                slowNodeIds = poll.slowNodeIds();
                 return loadReporter.apply(containerId);
             }
             case GetRetentionReport poll -> {

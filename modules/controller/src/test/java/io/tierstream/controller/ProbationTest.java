@@ -11,7 +11,6 @@ import io.tierstream.protocol.model.WorkReport.Commits;
 import io.tierstream.protocol.model.WorkReport.Requests;
 import io.tierstream.protocol.model.WorkReport.Upload;
 import io.tierstream.protocol.model.WorkReport.Uploads;
-import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -102,7 +101,6 @@ class ProbationTest {
 
     /** The report of a store whose link carries 48 Mbit/s, and two copies of each entry, while the others are idle. */
     @Test
-    @ExpectedFailure(bug = "saturated-slow-link-keeps-containers", message = "the containers of the slow store")
     void busiestStoreOnASlowLinkLosesItsContainers() {
         victim.work = createReport(15_000, 3_000_000);
 
@@ -234,7 +232,6 @@ class ProbationTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "earlier-probation-blocks-next", message = "the containers of the second slow store")
     void slowStoreReplacesARecoveredSlowStoreOnProbation() {
         startProbation(victim);
         TestNode other = getOtherFollower();

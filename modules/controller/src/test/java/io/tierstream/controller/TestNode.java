@@ -136,7 +136,18 @@ final class TestNode implements NodeAgent.Listener {
 
     @Override
     public WorkReport getWorkReport() {
-        return work;
+        long appendMicros = statuses.keySet().stream()
+                .mapToLong(containerId -> containers.commitLatencyNanos.applyAsLong(containerId) / 1000)
+                .max()
+                .orElse(0);
+        return !work.delays().equals(WorkReport.Delays.UNKNOWN)
+                ? work
+                : new WorkReport(
+                        work.commits(),
+                        work.objectReads(),
+                        work.objectWrites(),
+                        work.uploads(),
+                        new WorkReport.Delays(appendMicros, 0, 0, 0));
     }
 
     @Override

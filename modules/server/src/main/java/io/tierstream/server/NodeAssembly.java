@@ -411,7 +411,8 @@ public final class NodeAssembly {
                             store.getCommits(),
                             objectStoreMonitor.getReads(),
                             objectStoreMonitor.getWrites(),
-                            objectStoreMonitor.getUploads());
+                            objectStoreMonitor.getUploads(),
+ store.measureDelays());
         }
 
         @Override

@@ -8,7 +8,6 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.SimulatedNode;
-import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;
 import java.time.Duration;
 import java.util.List;
@@ -39,7 +38,6 @@ class TieringDelayTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "slow-cpu-store-throttles-all-keys", message = "the owners of the containers")
     void movesContainersFromAStoreWhoseWorkersGetNoCpu() {
         nodes.getLast().getProcess().pauseWorkers();
         closeWindows();

@@ -6,6 +6,8 @@ import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.WorkReport.Commits;
+import io.tierstream.protocol.model.WorkReport.Delays;
+import io.tierstream.store.tiering.WorkerProbe;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import io.tierstream.store.append.WriterMemory;
@@ -23,6 +25,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -48,6 +51,8 @@ public final class SegmentStore {
     private final List<EventLoop> loops;
     private final Map<EventLoop, AppendClock> clocksByLoop = new HashMap<>();
     private final StoreEnvironment environment;
+    private final List<LoopProbe> loopProbes;
+    private final WorkerProbe workerProbe;
     private final Map<Integer, OwnedContainer> containers = new TreeMap<>();
 
     /** The epochs of a container share a loop, so that an earlier one cannot register its service after a later one. */
@@ -67,6 +72,8 @@ public final class SegmentStore {
         this.self = self;
         this.loops = List.copyOf(containerLoops);
         loops.forEach(loop -> clocksByLoop.put(loop, new AppendClock(loop)));
+        this.loopProbes = loops.stream().map(LoopProbe::new).toList();
+        this.workerProbe = new WorkerProbe(workers, () -> loops.getFirst().getNanos());
         this.environment = new StoreEnvironment(
                 config,
                 () -> Math.min(config.memoryBytes(), memoryLimitBytes),
@@ -141,9 +148,29 @@ public final class SegmentStore {
         return new Commits(delayMillis, bytesPerSecond, List.copyOf(laggingNodeIds), journalHalfFull);
     }
 
+    /** Returns the delays of all containers together. Each counts for the time of appends by its load. */
+    public Delays measureDelays() {
+        double appendNanosSum = 0;
+        double loadSum = 0;
+        for (OwnedContainer owned : containers.values()) {
+            long appendNanos = owned.appendNanos;
+            double load = appendNanos < 0 ? 0 : 1.0 + owned.commits.bytesPerSecond();
+            appendNanosSum += load * appendNanos;
+            loadSum += load;
+        }
+        LongSummaryStatistics loopMicros =
+                loopProbes.stream().mapToLong(LoopProbe::getDelayMicros).summaryStatistics();
+        return new Delays(
+                loadSum == 0 ? -1 : TimeUnit.NANOSECONDS.toMicros((long) (appendNanosSum / loadSum)),
+                loopMicros.getMin(),
+                loopMicros.getMax(),
+                TimeUnit.NANOSECONDS.toMicros(workerProbe.sampleDelayNanos()));
+    }
+
     /** Closes every container on its loop. */
     public void close() {
         closed = true;
+        loopProbes.forEach(LoopProbe::close);
         containers.values().forEach(owned -> owned.execute(Container::close));
         containers.clear();
     }
@@ -162,6 +189,7 @@ public final class SegmentStore {
         final EventLoop loop;
         volatile ContainerStatus status;
         volatile Commits commits = Commits.IDLE;
+        volatile long appendNanos = -1;
         volatile long sampleNanos;
 
         /** Confined to {@link #loop}. */
@@ -190,6 +218,7 @@ public final class SegmentStore {
 
         private void recordStatus(ContainerStatus newStatus) {
             commits = container == null ? Commits.IDLE : container.sampleCommits();
+            appendNanos = container == null ? -1 : container.sampleAppendNanos();
             sampleNanos = loop.getNanos();
             status = newStatus;
         }

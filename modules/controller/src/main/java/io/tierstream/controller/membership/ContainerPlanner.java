@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,8 @@ final class ContainerPlanner {
      * Assigns the containers that are new or have lost their owner. A store that restarted before its failure was noticed
      * keeps its containers, under new epochs. With no store up nothing changes, since the last owner may still run.
      */
-    List<Assignment> planRequiredAssignments(Predicate<Ownership> isUnreachable) {
+    List<Assignment> planRequiredAssignments(
+            Predicate<Ownership> isUnreachable, IntToDoubleFunction containerLoads, IntToDoubleFunction storeWeights) {
         int totalCapacity = members.stream()
                 .filter(member -> member.state() != NodeState.LOST
                         && member.node().roles().contains(Role.STORE))
@@ -67,22 +69,46 @@ final class ContainerPlanner {
                 .sum();
         int containerCount = stores.isEmpty() ? 0 : Math.max(containers.size(), totalCapacity);
         List<Assignment> assignments = new ArrayList<>();
+        List<Integer> orphanIds = new ArrayList<>();
         for (int containerId = 0; containerId < containerCount; containerId++) {
-            Store owner = containerId < containers.size()
-                    ? stores.get(containers.get(containerId).nodeId())
-                    : null;
-            if (owner == null) {
-                if (containerId < containers.size() && isUnreachable.test(containers.get(containerId))) {
-                    continue;
-                }
-                owner = Collections.min(stores.values(), Comparator.comparingDouble(store -> store.getUtilization(1)));
-                owner.containerIds.add(containerId);
-            } else if (owner.node.incarnation() == containers.get(containerId).incarnation()) {
-                continue;
+            Ownership ownership = containerId < containers.size() ? containers.get(containerId) : null;
+            Store owner = ownership == null ? null : stores.get(ownership.nodeId());
+            if (ownership == null || (owner == null && !isUnreachable.test(ownership))) {
+                orphanIds.add(containerId);
+            } else if (owner != null && owner.node.incarnation() != ownership.incarnation()) {
+                assignments.add(new Assignment(containerId, owner.node.nodeId()));
             }
+        }
+        double meanUtilization = (double) containerCount
+                / stores.values().stream()
+                        .mapToInt(store -> store.node.containerCapacity())
+                        .sum();
+        orphanIds.sort(Comparator.comparingDouble(containerId -> -containerLoads.applyAsDouble(containerId)));
+        for (int containerId : orphanIds) {
+            Store owner = chooseOwner(containerId, meanUtilization, containerLoads, storeWeights);
+            owner.containerIds.add(containerId);
             assignments.add(new Assignment(containerId, owner.node.nodeId()));
         }
+        assignments.sort(Comparator.comparingInt(Assignment::containerId));
         return assignments;
+    }
+
+    /** A container with load goes to the store with the most spare capacity, among those that have less than their share of containers. */
+    private Store chooseOwner(
+            int containerId,
+            double meanUtilization,
+            IntToDoubleFunction containerLoads,
+            IntToDoubleFunction storeWeights) {
+        double load = containerLoads.applyAsDouble(containerId);
+        Comparator<Store> byCount = Comparator.comparingDouble(store -> store.getUtilization(1));
+        Comparator<Store> byLoad = Comparator.<Store, Boolean>comparing(
+                        store -> store.getUtilization(0) >= meanUtilization)
+                .thenComparingDouble(store -> (load
+                                + store.containerIds.stream()
+                                        .mapToDouble(containerLoads::applyAsDouble)
+                                        .sum())
+                        / (storeWeights.applyAsDouble(store.node.nodeId()) * store.node.containerCapacity()));
+        return Collections.min(stores.values(), load > 0 ? byLoad.thenComparing(byCount) : byCount);
     }
 
     /** Returns the stores between which a move would improve the balance, or null. The target satisfies {@code isStable}. */

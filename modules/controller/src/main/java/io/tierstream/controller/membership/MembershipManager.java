@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,8 +32,9 @@ public final class MembershipManager {
     private final ControllerConfig config;
     private final ClusterState cluster;
     private final FailureDetector detector;
-    private final ProbationTracker probation;
+    private final HealthTracker health;
     private final Proposer proposer;
+    private final IntToDoubleFunction containerLoads;
     private final MovePreparer preparer;
     private final String newClusterId;
     private final long startNanos;
@@ -45,15 +47,17 @@ public final class MembershipManager {
             ControllerConfig config,
             ClusterState cluster,
             FailureDetector detector,
-            ProbationTracker probation,
+            HealthTracker health,
             Proposer proposer,
+            IntToDoubleFunction containerLoads,
             MovePreparer preparer,
             RandomGenerator random) {
         this.config = config;
         this.cluster = cluster;
         this.detector = detector;
-        this.probation = probation;
+        this.health = health;
         this.proposer = proposer;
+        this.containerLoads = containerLoads;
         this.preparer = preparer;
         this.newClusterId = "%016x".formatted(random.nextLong());
         this.startNanos = detector.getClockNanos();
@@ -76,9 +80,9 @@ public final class MembershipManager {
             lastChangeNanosByNode.put(member.node().nodeId(), detector.getClockNanos());
         }
 
-        var planner = new ContainerPlanner(members.values(), view.containers(), probation::isOnProbation);
+        var planner = new ContainerPlanner(members.values(), view.containers(), health::isOnProbation);
         List<Assignment> assignments =
-                planner.planRequiredAssignments(new UnreachableContainers(cluster, detector)::contains);
+                planner.planRequiredAssignments(new UnreachableContainers(cluster, detector)::contains, containerLoads, health::getWeight);
         boolean drainInSteps = drainScheduler.isDrainInSteps(view, changedMembers, detector.getClockNanos());
         if (changedMembers.isEmpty() && assignments.isEmpty()) {
             Assignment move = planBalancingMove(view, planner, liveSessions);
@@ -117,7 +121,7 @@ public final class MembershipManager {
         NodeSession owner = liveSessions.get(ownership.nodeId());
         return owner != null
                 && owner.getNode().incarnation() == ownership.incarnation()
-                && !probation.isSlow(ownership.nodeId());
+                && !health.isSlow(ownership.nodeId());
     }
 
     /** After a restart of all voters, those that did not elect this leader catch up moments later. */
@@ -147,7 +151,7 @@ public final class MembershipManager {
         long upNanos = detector.getClockNanos() - lastChangeNanosByNode.getOrDefault(node.nodeId(), startNanos);
         return session != null
                 && !session.heartbeat.warmingUp()
-                && !probation.hasSymptom(node.nodeId())
+                && !health.hasSymptom(node.nodeId())
                 && upNanos >= config.rebalanceDelay().toNanos();
     }
 

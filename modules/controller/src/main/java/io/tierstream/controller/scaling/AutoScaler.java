@@ -14,9 +14,11 @@ import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.rpc.ContainerClient;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Polls every container for its load and submits the decisions of the {@link ScalingPolicy}, for one leadership. With
@@ -34,6 +36,7 @@ public final class AutoScaler {
     private final MetadataState state;
     private final Placement placement;
     private final ContainerClient containers;
+    private final Supplier<List<Integer>> slowNodeIds;
     private final SplitRefusalMonitor refusals;
     private final ScalingPolicy policy;
     private final BiConsumer<StartEpoch, Consumer<Message>> submitter;
@@ -49,6 +52,7 @@ public final class AutoScaler {
             MetadataState state,
             Placement placement,
             ContainerClient containers,
+            Supplier<List<Integer>> slowNodeIds,
             BiConsumer<StartEpoch, Consumer<Message>> submitter,
             BiConsumer<Integer, CheckpointSpace> spaceListener) {
         this.loop = loop;
@@ -59,6 +63,7 @@ public final class AutoScaler {
         this.refusals = new SplitRefusalMonitor(
                 loop, state.getStreams(), config.pollInterval().toNanos());
         this.policy = new ScalingPolicy(config, state.getStreams(), placement, refusals, loop.getNanos());
+        this.slowNodeIds = slowNodeIds;
         this.submitter = submitter;
         this.spaceListener = spaceListener;
         this.nextSubmissionNanos = loop.getNanos();
@@ -83,19 +88,20 @@ public final class AutoScaler {
         if (config.enabled()) {
             refusals.updateProblem();
         }
+        List<Integer> avoidedNodeIds = slowNodeIds.get();
         for (Ownership container : state.getView().containers()) {
             if (pollingContainerIds.add(container.containerId())) {
-                pollContainer(container.containerId());
+                pollContainer(container.containerId(), avoidedNodeIds);
             }
         }
         loop.schedule(config.pollInterval().toNanos() / REPORT_WAIT_DIVISOR, this::submitPlans);
         loop.schedule(config.pollInterval().toNanos(), this::runRound);
     }
 
-    private void pollContainer(int containerId) {
+    private void pollContainer(int containerId, List<Integer> avoidedNodeIds) {
         containers.sendRequest(
                 containerId,
-                new GetLoad(quotas.computeShares(containerId)),
+                new GetLoad(quotas.computeShares(containerId), avoidedNodeIds),
                 LoadTracker.MAX_REPORT_AGE_NANOS,
                 result -> {
                     pollingContainerIds.remove(containerId);

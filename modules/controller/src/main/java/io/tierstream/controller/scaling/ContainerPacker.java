@@ -25,15 +25,15 @@ final class ContainerPacker {
     static final int MAX_CPU_PERCENT = 80;
 
     /** From this use of a core, a loop may be the cause of late commits. */
-    static final int BUSY_CPU_PERCENT = 50;
+    static final int BUSY_CPU_PERCENT = 60;
 
     /** The use of a core at which a change of the container count aims. */
-    private static final int PREFERRED_CPU_PERCENT = 65;
+    private static final int PREFERRED_CPU_PERCENT = 70;
 
     /** Beyond this mean time from arrival to commit, appends miss a p99 of 20 ms. */
     private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(7);
 
-    private static final long PREFERRED_DELAY_NANOS = MAX_DELAY_NANOS * 3 / 4;
+    private static final long PREFERRED_DELAY_NANOS = MAX_DELAY_NANOS * 9 / 10;
 
     /** A failure then stalls only a part of the keys, and the stores that take over run compiled code. */
     private static final int MIN_STORE_COUNT = 3;
@@ -54,8 +54,8 @@ final class ContainerPacker {
 
     private static final int LATE_ROUNDS = 3;
 
-    /** The time with spare capacity before containers are emptied. It doubles whenever that has proved wrong. */
-    private static final long MIN_SHRINK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+    /** The time with spare capacity before containers are emptied. It quadruples whenever that has proved wrong. */
+    private static final long MIN_SHRINK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     private static final long MAX_SHRINK_DELAY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
@@ -173,7 +173,7 @@ final class ContainerPacker {
             busyRoundCount = 0;
             lateRoundCount = 0;
             if (nanosSinceShrink < SHRINK_TRIAL_NANOS) {
-                shrinkDelayNanos = Math.min(2 * shrinkDelayNanos, MAX_SHRINK_DELAY_NANOS);
+                shrinkDelayNanos = Math.min(4 * shrinkDelayNanos, MAX_SHRINK_DELAY_NANOS);
                 nanosSinceShrink = SHRINK_TRIAL_NANOS;
             } else if (nanosSinceShrink > 2 * MAX_SHRINK_DELAY_NANOS) {
                 shrinkDelayNanos = MIN_SHRINK_DELAY_NANOS;

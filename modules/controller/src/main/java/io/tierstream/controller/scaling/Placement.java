@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -40,7 +41,7 @@ public final class Placement {
 
     private final MetadataState state;
     private final Predicate<Ownership> isReady;
-    private final CongestionTracker congestion = new CongestionTracker();
+    private final IntToDoubleFunction storeWeights;
     private final List<ContainerLoad> containers = new ArrayList<>();
     private List<Store> stores = List.of();
     private long storesViewVersion;
@@ -80,10 +81,12 @@ public final class Placement {
 
     /**
      * @param isReady tests whether the owner has recovered the container in the given epoch
+     * @param storeWeights maps a node id to the part of an equal share of the load that it should have, from 0 to 1
      */
-    public Placement(MetadataState state, Predicate<Ownership> isReady) {
+    public Placement(MetadataState state, Predicate<Ownership> isReady, IntToDoubleFunction storeWeights) {
         this.state = state;
         this.isReady = isReady;
+        this.storeWeights = storeWeights;
     }
 
     /**
@@ -169,6 +172,11 @@ public final class Placement {
                 : active;
     }
 
+    /** Returns the last known load of a container, also after its owner has failed. */
+    public double getLoad(int containerId) {
+        return getContainer(containerId).getLoad();
+    }
+
     ContainerLoad getContainer(int containerId) {
         while (containers.size() <= containerId) {
             containers.add(new ContainerLoad(containers.size(), state.getStreams()));
@@ -179,8 +187,6 @@ public final class Placement {
     /** Forgets the previous round's plans, and takes the present weights of the stores. */
     void startRound() {
         containers.forEach(ContainerLoad::clearPlans);
-        containers.forEach(container -> congestion.recordLatency(container.containerId, container.delayNanos));
-        congestion.updateFactors(state.getView(), id -> getContainer(id).getLoad());
         rebuildStores();
     }
 
@@ -247,7 +253,7 @@ public final class Placement {
             if (!ready.isEmpty()
                     && member.state() == NodeState.UP
                     && member.node().roles().contains(Role.STORE)) {
-                double weight = congestion.getCapacityFactor(member.node().nodeId());
+                double weight = storeWeights.applyAsDouble(member.node().nodeId());
                 stores.add(new Store(weight, member.node().containerCapacity(), owned, ready));
             }
         }

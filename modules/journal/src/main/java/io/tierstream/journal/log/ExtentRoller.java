@@ -44,6 +44,7 @@ final class ExtentRoller implements ReplicaStream.Listener {
     private final StreamPool pool;
     private final int majority;
     private List<Integer> successorNodeIds;
+    private List<Integer> avoidedNodeIds = List.of();
     private @Nullable Extent active;
     private @Nullable Extent proposed;
     private long nextExtentId;
@@ -117,6 +118,11 @@ final class ExtentRoller implements ReplicaStream.Listener {
             pool.clearFailure(nodeId);
         }
         reconcile();
+    }
+
+    /** Takes effect at the next tick. */
+    void avoidNodes(List<Integer> nodeIds) {
+        avoidedNodeIds = nodeIds;
     }
 
     List<Integer> listLaggingNodeIds() {
@@ -243,6 +249,7 @@ final class ExtentRoller implements ReplicaStream.Listener {
                 context.getView(),
                 context.config.replicationFactor(),
                 preferredNodeIds,
+                avoidedNodeIds.stream().filter(nodeId -> nodeId != context.localNodeId).toList(),
                 Placement.createSeed(context.containerId, nextExtentId),
                 isEligible);
     }

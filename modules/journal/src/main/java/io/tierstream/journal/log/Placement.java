@@ -26,21 +26,30 @@ final class Placement {
 
     private Placement() {}
 
+    /** Like the other overload, without nodes to avoid. */
+    static List<Integer> chooseNodes(
+            ClusterView view, int replicationFactor, List<Integer> preferredNodeIds, long seed, IntPredicate isEligible) {
+        return chooseNodes(view, replicationFactor, preferredNodeIds, List.of(), seed, isEligible);
+    }
+
     /**
      * Returns at most {@code replicationFactor} journal nodes that are up. Draining nodes are added only as far as a
      * majority needs them.
      *
      * @param preferredNodeIds the nodes to take first, in order
+     * @param avoidedNodeIds the nodes to take last, even if they are preferred
      * @param seed orders the other nodes; one seed gives one order, whichever nodes are eligible
      */
     static List<Integer> chooseNodes(
             ClusterView view,
             int replicationFactor,
             List<Integer> preferredNodeIds,
+            List<Integer> avoidedNodeIds,
             long seed,
             IntPredicate isEligible) {
         List<Member> members = listJournalMembers(view).stream()
-                .sorted(Comparator.comparingInt((Member member) -> computeRank(preferredNodeIds, member))
+                .sorted(Comparator.comparing((Member member) -> avoidedNodeIds.contains(member.node().nodeId()))
+.thenComparingInt(member -> computeRank(preferredNodeIds, member))
                         .thenComparingLong(member -> new SplittableRandom(
                                         seed * 65_599 + member.node().nodeId())
                                 .nextLong()))

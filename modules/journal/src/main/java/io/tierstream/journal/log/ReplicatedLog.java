@@ -132,6 +132,11 @@ final class ReplicatedLog implements ContainerLog {
     }
 
     @Override
+    public void avoidNodes(List<Integer> nodeIds) {
+        roller.avoidNodes(nodeIds);
+    }
+
+    @Override
     public List<Integer> listLaggingNodeIds() {
         return roller.listLaggingNodeIds();
     }

@@ -59,6 +59,9 @@ public interface ContainerLog {
         return new Sync(ClusterView.NO_NODE, 0);
     }
 
+    /** Names all nodes that the log should write to only if their zone has no other. */
+    default void avoidNodes(List<Integer> nodeIds) {}
+
     /** Returns the replicas that take over a second to sync an entry. */
     default List<Integer> listLaggingNodeIds() {
         return List.of();

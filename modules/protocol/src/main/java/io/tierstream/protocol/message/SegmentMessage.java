@@ -96,13 +96,15 @@ public sealed interface SegmentMessage extends Message {
     record UpdateStream(StreamInfo stream) implements SegmentMessage {}
 
     /**
-     * Asks for the load since the previous {@code GetLoad}. Only the controller leader sends it, about once a second. The
+     * Asks for the load since the previous {@code GetLoad}. Only the controller leader sends it, several times a second. The
      * result is {@link LoadReport}.
+     *
+     * @param slowNodeIds the nodes that the container's log should use as replicas only if it has no others
      */
     @TypeId(76)
-    record GetLoad(List<QuotaShare> quotaShares) implements SegmentMessage {
+    record GetLoad(List<QuotaShare> quotaShares, List<Integer> slowNodeIds) implements SegmentMessage {
         public GetLoad() {
-            this(List.of());
+            this(List.of(), List.of());
         }
     }
 

@@ -62,5 +62,6 @@ public enum ProblemCode {
     @TypeId(26)
     TIERING_DELAYED,
     @TypeId(27)
-    CONTAINERS_AWAITED
+    CONTAINERS_AWAITED,
+    NODE_SLOW
 }

@@ -3,8 +3,27 @@ package io.tierstream.protocol.model;
 import java.util.List;
 
 /** How the work of a store progresses. The controller compares the reports of all stores. */
-public record WorkReport(Commits commits, Requests objectReads, Requests objectWrites, Uploads uploads) {
+public record WorkReport(Commits commits, Requests objectReads, Requests objectWrites, Uploads uploads, Delays delays) {
     public static final WorkReport IDLE = new WorkReport(Commits.IDLE, Requests.IDLE, Requests.IDLE, Uploads.IDLE);
+
+    public WorkReport(Commits commits, Requests objectReads, Requests objectWrites, Uploads uploads) {
+        this(commits, objectReads, objectWrites, uploads, Delays.UNKNOWN);
+    }
+
+    /**
+     * The recent mean delays of a store, which it measures with and without load. Each is -1 while it is unknown.
+     *
+     * @param appendMicros from the arrival of an append to its commit
+     * @param idlestLoopMicros by which the timers of the most punctual container loop run late, which load hardly affects
+     * @param busiestLoopMicros the same for the least punctual loop
+     * @param workerMicros that a task waits for a tiering thread
+     */
+    public record Delays(long appendMicros, long idlestLoopMicros, long busiestLoopMicros, long workerMicros) {
+        public static final Delays UNKNOWN = new Delays(-1, -1, -1, -1);
+
+        /** The limit of each sample of a loop's delay, so that a single pause leaves the mean soon. */
+        public static final long MAX_LOOP_MICROS = 20_000;
+    }
 
     /**
      * The commits of a store's containers.

@@ -145,6 +145,11 @@ public final class Container implements ContainerLog.Listener {
                         servingWriter, log.listLaggingNodeIds(), budget.isPaced(Priority.LOW), loop.getNanos());
     }
 
+    /** Returns the recent mean time from the arrival of an append to its commit, or -1 before recovery. */
+    public long sampleAppendNanos() {
+        return services == null || closed ? -1 : services.getCommitProbe().sampleLatencyNanos();
+    }
+
     @Override
     public void onReadable(long endIndex) {
         replayStartNanos = loop.getNanos();

@@ -303,7 +303,8 @@ final class ContainerServices {
                         context.writer().runAfterCommit(() -> sender.accept(results));
                     }
                 }
-                case GetLoad(List<QuotaShare> shares) -> {
+                case GetLoad(List<QuotaShare> shares, List<Integer> slowNodeIds) -> {
+                    context.log().avoidNodes(slowNodeIds);
                     appendService.setQuotaShares(shares);
                     sender.accept(loadMeter.createReport(
                             context.budget().hasSpaceForSplits() && !appendService.isPacing(),
@@ -328,6 +329,10 @@ final class ContainerServices {
         } catch (TierstreamException exception) {
             sender.accept(Failure.of(exception));
         }
+    }
+
+    CommitProbe getCommitProbe() {
+        return commitProbe;
     }
 
     void cancelRequests(Connection connection) {

@@ -1,6 +1,7 @@
 package io.tierstream.controller.membership;
 
-import io.tierstream.controller.membership.WorkComparison.Symptom;
+import io.tierstream.controller.membership.HealthPolicy.Cause;
+import io.tierstream.controller.membership.HealthPolicy.Health;
 import io.tierstream.protocol.message.ControllerMessage.Probation;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
@@ -16,20 +17,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts a store on probation when its work does not complete. It then owns no containers, but keeps its other roles.
+ * Applies the {@link HealthPolicy} over time. A late store gets a lower {@link StoreWeight}, by which segments and journal replicas
+ * are placed. One whose work does not complete is put on probation. It then owns no containers, but keeps its other roles.
  * Probation ends after a period without symptoms, which doubles with each repetition, or with the node's process.
  *
  * <p>Every voter decides this from the heartbeats, and adopts the decisions of the others, so it outlasts a leader. Times are on the clock of the
  * {@link FailureDetector}. Confined to its event loop.
  */
-public final class ProbationTracker {
-    private static final Logger LOG = LoggerFactory.getLogger(ProbationTracker.class);
+public final class HealthTracker {
+    private static final Logger LOG = LoggerFactory.getLogger(HealthTracker.class);
     private static final long FIRST_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final long MAX_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(8);
 
@@ -47,17 +48,18 @@ public final class ProbationTracker {
 
     /** The causes that are failures and not slowness, and so do not follow the load to another store. */
     private static final List<String> FAILURE_CAUSES =
-            List.of(Symptom.UNREACHABLE.description, Symptom.OBJECT_STORE.description);
+            List.of(Cause.UNREACHABLE.description, Cause.OBJECT_STORE.description, Cause.STALLED_TIERING.description);
 
     private final FailureDetector detector;
-    private final WorkComparison comparison = new WorkComparison();
     private final Map<Integer, Store> stores = new TreeMap<>();
+    private ClusterBaseline baseline = ClusterBaseline.EMPTY;
     private Map<Integer, Address> unreachableAddresses = Map.of();
     private @Nullable ClusterView previousView;
     private long nowNanos;
 
     private static final class Store {
         final long incarnation;
+        final StoreWeight weight = new StoreWeight();
 
         /** Grows while the store has a symptom and shrinks while it has none, so that a brief gap does not reset it. */
         long symptomNanos;
@@ -82,7 +84,7 @@ public final class ProbationTracker {
         }
     }
 
-    public ProbationTracker(FailureDetector detector) {
+    public HealthTracker(FailureDetector detector) {
         this.detector = detector;
     }
 
@@ -103,18 +105,20 @@ public final class ProbationTracker {
                 reports.put(nodeId, session.heartbeat.work());
             }
         });
-        comparison.recordReports(reports.values(), nowNanos);
+        baseline = baseline.withReports(reports, nowNanos);
         boolean canCompare = detector.hearsVoterMajority(view);
         stores.forEach((nodeId, store) -> {
             WorkReport report = reports.get(nodeId);
-            Symptom symptom = null;
+            Health health = Health.GOOD;
             if (canCompare && report != null) {
                 // Overload could delay the answers of most nodes.
-                symptom = unreachableAddresses.containsKey(nodeId) && unreachableAddresses.size() <= sessions.size() / 2
-                        ? Symptom.UNREACHABLE
-                        : comparison.findSymptom(nodeId, report, hasLeader && isRecovering(view, store));
+                health = unreachableAddresses.containsKey(nodeId) && unreachableAddresses.size() <= sessions.size() / 2
+                        ? Health.createFailure(Cause.UNREACHABLE)
+                        : HealthPolicy.assessStore(nodeId, report, hasLeader && isRecovering(view, store), baseline);
             }
-            if (symptom == null) {
+            store.weight.update(health, elapsedNanos);
+            Cause symptom = health.cause();
+            if (symptom == null || !symptom.isFailure()) {
                 store.symptomNanos = Math.clamp(store.symptomNanos - elapsedNanos, 0, MAX_SYMPTOM_MEMORY_NANOS);
             } else {
                 store.symptomNanos += elapsedNanos;
@@ -128,10 +132,28 @@ public final class ProbationTracker {
         return store != null && isOnProbation(store);
     }
 
+    /** Returns the part of an equal share of the load that a store should have, from 0 to 1. */
+    public double getWeight(int nodeId) {
+        Store store = stores.get(nodeId);
+        return store == null ? 1 : isOnProbation(store) ? 0 : store.weight.getWeight();
+    }
+
+    /** Returns the nodes that would delay commits as journal replicas. */
+    public List<Integer> listSlowNodeIds() {
+        List<Integer> nodeIds = new ArrayList<>();
+        stores.forEach((nodeId, store) -> {
+            Cause cause = store.weight.findExclusionCause();
+            if (isSlow(nodeId) || (cause != null && cause.slowsOtherRoles())) {
+                nodeIds.add(nodeId);
+            }
+        });
+        return nodeIds;
+    }
+
     /** Returns whether a store has just had a symptom, which may not have lasted long enough for probation. */
     boolean hasSymptom(int nodeId) {
         Store store = stores.get(nodeId);
-        return store != null && store.symptomNanos > 0;
+        return store != null && (store.symptomNanos > 0 || store.weight.isProblem());
     }
 
     /** Returns whether a node is on probation for a cause that would slow a controller leader too. */
@@ -158,19 +180,24 @@ public final class ProbationTracker {
     }
 
     public List<Problem> listProblems() {
-        Stream<Problem> unreachable = unreachableAddresses.entrySet().stream()
-                .map(entry -> new Problem(
-                        ProblemCode.NODE_UNREACHABLE,
-                        entry.getKey(),
-                        "the node sends heartbeats, but the voters cannot connect to its address=" + entry.getValue()));
-        Stream<Problem> probations = listProbations().stream()
-                .map(probation -> new Problem(
+        List<Problem> problems = new ArrayList<>();
+        unreachableAddresses.forEach((nodeId, address) -> problems.add(new Problem(
+                ProblemCode.NODE_UNREACHABLE,
+                nodeId,
+                "the node sends heartbeats, but the voters cannot connect to its address=" + address)));
+        stores.forEach((nodeId, store) -> {
+            Cause cause = store.weight.findExclusionCause();
+            if (isOnProbation(store)) {
+                problems.add(new Problem(
                         ProblemCode.NODE_ON_PROBATION,
-                        probation.nodeId(),
+                        nodeId,
                         "%s. It receives containers again after %d s without symptoms, or after a restart"
-                                .formatted(
-                                        probation.cause(), TimeUnit.NANOSECONDS.toSeconds(probation.periodNanos()))));
-        return Stream.concat(unreachable, probations).toList();
+                                .formatted(store.cause, TimeUnit.NANOSECONDS.toSeconds(store.periodNanos))));
+            } else if (cause != null && store.weight.isProblem()) {
+                problems.add(new Problem(ProblemCode.NODE_SLOW, nodeId, cause.description + ". It receives no load"));
+            }
+        });
+        return problems;
     }
 
     /** Most of the other voters must agree, since one report can be caused by the reporter's own link. */
@@ -213,7 +240,7 @@ public final class ProbationTracker {
             } else if (store != null && member.state() == NodeState.DRAINING) {
                 store.trialEndNanos = nowNanos; // The node is expected to stop.
             } else if (store != null && member.state() == NodeState.DOWN && nowNanos < store.trialEndNanos) {
-                startProbation(nodeId, store, Symptom.SILENT_AFTER_MOVE);
+                startProbation(nodeId, store, Cause.SILENT_AFTER_MOVE);
             }
         }
         if (previousView != null) {
@@ -246,7 +273,7 @@ public final class ProbationTracker {
                 && !detector.isContainerReady(trial);
     }
 
-    private void handleSymptom(ClusterView view, int nodeId, Store store, Symptom symptom) {
+    private void handleSymptom(ClusterView view, int nodeId, Store store, Cause symptom) {
         if (store.symptomNanos < symptom.minNanos) {
             return;
         }
@@ -282,7 +309,7 @@ public final class ProbationTracker {
                 || stores.values().stream().filter(this::isOnProbation).count() < stores.size() / 2;
     }
 
-    private void startProbation(int nodeId, Store store, Symptom cause) {
+    private void startProbation(int nodeId, Store store, Cause cause) {
         store.trialEndNanos = nowNanos;
         if (!hasSpaceFor(store) && !endOneProbation(cause.description)) {
             return;
@@ -292,18 +319,18 @@ public final class ProbationTracker {
         store.periodNanos = repeated ? Math.min(2 * store.periodNanos, MAX_PERIOD_NANOS) : FIRST_PERIOD_NANOS;
         store.endNanos = nowNanos + store.periodNanos;
         store.cause = cause.description;
-        store.slow = cause != Symptom.OBJECT_STORE && cause != Symptom.SLOW_UPLOADS;
+        store.slow = cause.slowsOtherRoles();
         LOG.warn("nodeId={} is on probation: {}", nodeId, cause.description);
     }
 
     /**
      * Makes space for a probation with {@code newCause}, at the expense of a store without symptoms. If both causes are
-     * slowness, which overload moves along with the containers, that store must have had none for the first period.
+     * slowness, which a store without containers cannot show, a store that has relapsed must have had none for the first period.
      */
     private boolean endOneProbation(String newCause) {
         for (Store store : stores.values()) {
             boolean replaceable = store.symptomNanos == 0
-                    && (FAILURE_CAUSES.contains(newCause) || FAILURE_CAUSES.contains(store.cause));
+                    && (store.sequence == 1 || FAILURE_CAUSES.contains(newCause) || FAILURE_CAUSES.contains(store.cause));
             if (isOnProbation(store)
                     && (replaceable || nowNanos - (store.endNanos - store.periodNanos) >= FIRST_PERIOD_NANOS)) {
                 store.endNanos = nowNanos;
