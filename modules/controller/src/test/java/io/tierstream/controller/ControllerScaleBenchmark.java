@@ -1,12 +1,18 @@
 package io.tierstream.controller;
 
 import io.tierstream.protocol.codec.RecordCodec;
+import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.View;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.SegmentMessage.LoadReport;
 import io.tierstream.protocol.message.SegmentMessage.SegmentLoad;
 import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.WorkReport;
+import io.tierstream.protocol.model.WorkReport.Commits;
+import io.tierstream.protocol.model.WorkReport.Delays;
+import io.tierstream.protocol.model.WorkReport.Requests;
+import io.tierstream.protocol.model.WorkReport.Uploads;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -25,11 +31,13 @@ public final class ControllerScaleBenchmark {
     private static final int CONTAINERS_PER_NODE = 4;
     private static final int SEGMENTS_PER_STREAM = 10_000;
     private static final int EVENTS_PER_REPORT = 300;
+    private static final long APPEND_MICROS = 12_000;
     private static final Duration PHASE_DURATION = Duration.ofSeconds(6);
 
     private final TestCluster cluster = new TestCluster(1);
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final Map<Integer, List<SegmentLoad>> loadsByContainer = new HashMap<>();
+    private int sampleSize;
     private long leaderCpuNanos;
     private long maxIterationNanos;
 
@@ -40,6 +48,8 @@ public final class ControllerScaleBenchmark {
         benchmark.startNodes(Integer.parseInt(arguments[0]));
         benchmark.createSegments(Integer.parseInt(arguments[1]));
         benchmark.reportLoads(Integer.parseInt(arguments[2]));
+        benchmark.requestStatus();
+        benchmark.slowDownNodes();
         benchmark.failNodes();
     }
 
@@ -50,8 +60,10 @@ public final class ControllerScaleBenchmark {
                 cluster.config.scaling().pollInterval().toNanos(),
                 loadsByContainer.getOrDefault(containerId, List.of()),
                 true,
-                0,
-                0);
+                APPEND_MICROS * 1000,
+                50,
+                cluster.containers.checkpointSpace,
+                false);
         TestCluster.VOTER_IDS.forEach(cluster::startNode);
         cluster.awaitBalancedOwnership();
         timeProcess(cluster.getLeader());
@@ -82,8 +94,9 @@ public final class ControllerScaleBenchmark {
                 "layout of %,d segments: %,d bytes%n", layout.segments().size(), countBytes(layout));
     }
 
-    private void reportLoads(int sampleSize) {
-        for (FakeContainers.FakeSegment segment : cluster.containers.segments.values()) {
+    private void updateLoads() {
+        loadsByContainer.clear();
+        for (FakeContainers.FakeSegment segment : cluster.containers.getSegments(FakeContainers.Status.ACTIVE)) {
             loadsByContainer
                     .computeIfAbsent(segment.info.containerId(), _ -> new ArrayList<>())
                     .add(new SegmentLoad(
@@ -94,12 +107,40 @@ public final class ControllerScaleBenchmark {
                             0,
                             Collections.nCopies(sampleSize, segment.info.range().start())));
         }
+        cluster.world.schedule(cluster.config.scaling().pollInterval().toNanos(), this::updateLoads);
+    }
+
+    private void reportLoads(int newSampleSize) {
+        sampleSize = newSampleSize;
+        updateLoads();
         long roundBytes = loadsByContainer.keySet().stream()
                 .mapToLong(id -> countBytes(cluster.containers.loadReporter.apply(id)))
                 .sum();
         System.out.printf("load reports of one round: %,d bytes%n", roundBytes);
         cluster.world.runFor(PHASE_DURATION); // Compiles the code.
         measurePhase("every segment reports load", () -> cluster.world.runFor(PHASE_DURATION));
+    }
+
+    private void requestStatus() {
+        measurePhase("ten status requests a second", () -> {
+            for (int count = 0; count < 10 * PHASE_DURATION.toSeconds(); count++) {
+                cluster.callController(new GetClusterStatus());
+                cluster.world.runFor(Duration.ofMillis(100));
+            }
+        });
+    }
+
+    private void slowDownNodes() {
+        long epoch = cluster.getLayout("stream-0").epoch();
+        cluster.nodes.forEach((nodeId, node) -> node.work = new WorkReport(
+                Commits.IDLE,
+                Requests.IDLE,
+                Requests.IDLE,
+                Uploads.IDLE,
+                new Delays(APPEND_MICROS, nodeId % 10 == 0 ? 10_000 : 200, 10_000, 0)));
+        measurePhase("a tenth of the stores are slow", () -> cluster.world.runFor(PHASE_DURATION));
+        System.out.printf(
+                "moves in the first stream: %d%n", cluster.getLayout("stream-0").epoch() - epoch);
     }
 
     private void failNodes() {
