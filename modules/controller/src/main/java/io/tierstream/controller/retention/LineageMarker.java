@@ -29,6 +29,9 @@ public final class LineageMarker {
     /** A mark becomes a part of a command when it becomes the start of its stream. */
     private static final long MAX_MARK_BYTES = ConsensusLog.MAX_ENTRY_BYTES / 4;
 
+    /** A mark costs time for each segment, so a wide stream gets one epoch between its marks for this many segments. */
+    private static final int SEGMENTS_PER_EPOCH = 8;
+
     private final StreamCatalog catalog;
     private final ContainerClient containers;
     private final Map<Long, Long> markedEpochs = new HashMap<>();
@@ -43,7 +46,7 @@ public final class LineageMarker {
         StreamState stream = catalog.findStream(streamId);
         if (stream == null) {
             markedEpochs.remove(streamId);
-        } else if (stream.getEpoch() - markedEpochs.getOrDefault(streamId, 0L) >= LineageMark.INTERVAL_EPOCHS) {
+        } else if (stream.getEpoch() - markedEpochs.getOrDefault(streamId, 0L) >= Math.max(LineageMark.INTERVAL_EPOCHS, stream.getSegmentCount() / SEGMENTS_PER_EPOCH)) {
             markedEpochs.put(streamId, stream.getEpoch());
             Layout layout = stream.getLayout(false);
             if (SegmentInfo.estimateBytes(layout.segments()) <= MAX_MARK_BYTES) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param segments cover the key space, in key order
  */
 public record LineageMark(long timeMicros, List<SegmentInfo> segments) {
-    /** The number of epochs between two marks of a stream. A stream with fewer epochs has none. */
+    /** The least number of epochs between two marks of a stream. A stream with fewer epochs has none. */
     public static final int INTERVAL_EPOCHS = 8;
 
     /**
