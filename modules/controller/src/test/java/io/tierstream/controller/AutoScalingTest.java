@@ -37,7 +37,8 @@ class AutoScalingTest {
                 .hasSizeBetween(220, 700)
                 .allMatch(segment -> containers.getLoad(segment) <= TARGET * 1.05);
         assertThat(getLoadsByNode()).hasSameSizeAs(cluster.nodes);
-        assertLoadsAreBalanced(getUsedContainerIds().stream().map(containers::getLoad).toList());
+        assertLoadsAreBalanced(
+                getUsedContainerIds().stream().map(containers::getLoad).toList());
         assertThat(getUsedContainerIds()).allMatch(containerId -> containers.cpuPercent.applyAsInt(containerId) < 80);
         runForSeconds(10);
         assertLayoutStaysFor(45);

@@ -412,7 +412,7 @@ public final class NodeAssembly {
                             objectStoreMonitor.getReads(),
                             objectStoreMonitor.getWrites(),
                             objectStoreMonitor.getUploads(),
- store.measureDelays());
+                            store.measureDelays());
         }
 
         @Override

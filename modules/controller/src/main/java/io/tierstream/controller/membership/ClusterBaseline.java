@@ -68,19 +68,23 @@ record ClusterBaseline(
             }
         }
         Collection<WorkReport> all = newReports.values();
-        long uploadEndNanos =
-                holdsForMost(all, ClusterBaseline::hasSlowUpload) ? nowNanos + SLOW_UPLOAD_MEMORY_NANOS : slowUploadEndNanos;
+        long uploadEndNanos = holdsForMost(all, ClusterBaseline::hasSlowUpload)
+                ? nowNanos + SLOW_UPLOAD_MEMORY_NANOS
+                : slowUploadEndNanos;
         return new ClusterBaseline(
                 nowNanos,
                 newReports,
                 peak,
                 slowEnds,
-                holdsForMost(all, ClusterBaseline::lacksCapacity) ? nowNanos + OVERLOAD_RECOVERY_NANOS : overloadEndNanos,
+                holdsForMost(all, ClusterBaseline::lacksCapacity)
+                        ? nowNanos + OVERLOAD_RECOVERY_NANOS
+                        : overloadEndNanos,
                 uploadEndNanos,
                 promptCount,
                 lagCounts,
                 findSuccessAgeMillis(all, WorkReport::objectReads),
-                // A saturated object store completes an occasional upload, which says nothing about the stores that time out.
+                // A saturated object store completes an occasional upload, which says nothing about the stores that
+                // time out.
                 nowNanos < uploadEndNanos ? Long.MAX_VALUE : findSuccessAgeMillis(all, WorkReport::objectWrites));
     }
 

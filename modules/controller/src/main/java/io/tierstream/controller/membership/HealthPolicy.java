@@ -59,7 +59,8 @@ final class HealthPolicy {
     /** Why a store's weight is below 1. It counts once it has lasted for {@code minNanos}. */
     enum Cause {
         LATE_THREADS(1250, "its threads wait much longer for a core than those of the other stores; check its CPU"),
-        LATE_COMMITS(750, "its appends take much longer than those of the other stores; check its network link and CPU"),
+        LATE_COMMITS(
+                750, "its appends take much longer than those of the other stores; check its network link and CPU"),
         LATE_TIERING(1250, "its tiering waits much longer for a core than that of the other stores; check its CPU"),
         SLOW_COMMITS(500, "its commits are much slower than those of the other stores; check its network link and CPU"),
         LAGGING_REPLICA(1000, "its journal replica is far behind the others; check its network link and disk"),
@@ -148,8 +149,8 @@ final class HealthPolicy {
     private static long findPeerMedian(
             int nodeId, ToLongFunction<Delays> delay, double minRate, ClusterBaseline cluster) {
         long[] delays = cluster.reports().entrySet().stream()
-                .filter(peer -> peer.getKey() != nodeId
-                        && peer.getValue().commits().bytesPerSecond() >= minRate)
+                .filter(peer ->
+                        peer.getKey() != nodeId && peer.getValue().commits().bytesPerSecond() >= minRate)
                 .mapToLong(peer -> delay.applyAsLong(peer.getValue().delays()))
                 .filter(delayMicros -> delayMicros >= 0)
                 .sorted()
@@ -163,7 +164,8 @@ final class HealthPolicy {
                 && report.delays().busiestLoopMicros() < Delays.MAX_LOOP_MICROS / OUTLIER_FACTOR
                 && !cluster.hasOtherSlowStore(nodeId);
         return report.commits().bytesPerSecond()
-                > SATURATED_RATE_FRACTION * Math.max(cluster.peakBytesPerSecond(), mayBeLink ? MIN_ASSUMED_CAPACITY : 0);
+                > SATURATED_RATE_FRACTION
+                        * Math.max(cluster.peakBytesPerSecond(), mayBeLink ? MIN_ASSUMED_CAPACITY : 0);
     }
 
     /**

@@ -330,7 +330,9 @@ public final class HealthTracker {
     private boolean endOneProbation(String newCause) {
         for (Store store : stores.values()) {
             boolean replaceable = store.symptomNanos == 0
-                    && (store.sequence == 1 || FAILURE_CAUSES.contains(newCause) || FAILURE_CAUSES.contains(store.cause));
+                    && (store.sequence == 1
+                            || FAILURE_CAUSES.contains(newCause)
+                            || FAILURE_CAUSES.contains(store.cause));
             if (isOnProbation(store)
                     && (replaceable || nowNanos - (store.endNanos - store.periodNanos) >= FIRST_PERIOD_NANOS)) {
                 store.endNanos = nowNanos;

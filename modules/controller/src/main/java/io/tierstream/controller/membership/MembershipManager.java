@@ -81,8 +81,8 @@ public final class MembershipManager {
         }
 
         var planner = new ContainerPlanner(members.values(), view.containers(), health::isOnProbation);
-        List<Assignment> assignments =
-                planner.planRequiredAssignments(new UnreachableContainers(cluster, detector)::contains, containerLoads, health::getWeight);
+        List<Assignment> assignments = planner.planRequiredAssignments(
+                new UnreachableContainers(cluster, detector)::contains, containerLoads, health::getWeight);
         boolean drainInSteps = drainScheduler.isDrainInSteps(view, changedMembers, detector.getClockNanos());
         if (changedMembers.isEmpty() && assignments.isEmpty()) {
             Assignment move = planBalancingMove(view, planner, liveSessions);

@@ -46,7 +46,8 @@ public final class LineageMarker {
         StreamState stream = catalog.findStream(streamId);
         if (stream == null) {
             markedEpochs.remove(streamId);
-        } else if (stream.getEpoch() - markedEpochs.getOrDefault(streamId, 0L) >= Math.max(LineageMark.INTERVAL_EPOCHS, stream.getSegmentCount() / SEGMENTS_PER_EPOCH)) {
+        } else if (stream.getEpoch() - markedEpochs.getOrDefault(streamId, 0L)
+                >= Math.max(LineageMark.INTERVAL_EPOCHS, stream.getSegmentCount() / SEGMENTS_PER_EPOCH)) {
             markedEpochs.put(streamId, stream.getEpoch());
             Layout layout = stream.getLayout(false);
             if (SegmentInfo.estimateBytes(layout.segments()) <= MAX_MARK_BYTES) {

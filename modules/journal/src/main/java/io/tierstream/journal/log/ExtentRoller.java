@@ -249,7 +249,9 @@ final class ExtentRoller implements ReplicaStream.Listener {
                 context.getView(),
                 context.config.replicationFactor(),
                 preferredNodeIds,
-                avoidedNodeIds.stream().filter(nodeId -> nodeId != context.localNodeId).toList(),
+                avoidedNodeIds.stream()
+                        .filter(nodeId -> nodeId != context.localNodeId)
+                        .toList(),
                 Placement.createSeed(context.containerId, nextExtentId),
                 isEligible);
     }

@@ -28,7 +28,11 @@ final class Placement {
 
     /** Like the other overload, without nodes to avoid. */
     static List<Integer> chooseNodes(
-            ClusterView view, int replicationFactor, List<Integer> preferredNodeIds, long seed, IntPredicate isEligible) {
+            ClusterView view,
+            int replicationFactor,
+            List<Integer> preferredNodeIds,
+            long seed,
+            IntPredicate isEligible) {
         return chooseNodes(view, replicationFactor, preferredNodeIds, List.of(), seed, isEligible);
     }
 
@@ -48,8 +52,9 @@ final class Placement {
             long seed,
             IntPredicate isEligible) {
         List<Member> members = listJournalMembers(view).stream()
-                .sorted(Comparator.comparing((Member member) -> avoidedNodeIds.contains(member.node().nodeId()))
-.thenComparingInt(member -> computeRank(preferredNodeIds, member))
+                .sorted(Comparator.comparing((Member member) ->
+                                avoidedNodeIds.contains(member.node().nodeId()))
+                        .thenComparingInt(member -> computeRank(preferredNodeIds, member))
                         .thenComparingLong(member -> new SplittableRandom(
                                         seed * 65_599 + member.node().nodeId())
                                 .nextLong()))
