@@ -47,7 +47,7 @@ public final class ReadCursor {
     private static final long LOOKUP_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long QUEUE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    /** After scanning this many bytes, the cursor continues in its turn among the lagging readers. */
+    /** After scanning this many plain bytes, the cursor continues in its turn among the lagging readers. */
     private static final int MAX_SCAN_BYTES = 4 << 20;
 
     /** A cursor that is more entries behind scans only in its turn, so that many new readers cannot take the loop together. */
@@ -226,7 +226,7 @@ public final class ReadCursor {
                 if (requestMissingCredit(entry)) {
                     return;
                 }
-                scannedBytes += entry.readableBytes();
+                scannedBytes += LogEntry.getPlainLength(entry);
                 sendBlocks(entry);
                 nextIndex++;
             } else if (!handleCacheMiss()) {
