@@ -55,6 +55,11 @@ public final class EntryCompressor {
         }
     }
 
+    /** Returns false if {@link #tryCompressBlocks} returns null for all blocks of the entry. */
+    public boolean isCompressible(long entryIndex) {
+        return blocksByEntryIndex.containsKey(entryIndex);
+    }
+
     /**
      * Returns a compressed payload that the caller owns, or null if the blocks should be sent as they are.
      *

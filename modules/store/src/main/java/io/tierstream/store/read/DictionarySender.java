@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends one reader the dictionaries of the blocks that it receives, and no others, since it may lack the right to their streams. */
 final class DictionarySender {
     private final Registry registry;
-    private final Connection connection;
+    private final PushBuilder output;
     private final long[] serialNumbersBySlot = new long[PackedValue.SLOT_COUNT];
 
     /** A bit for each slot whose dictionary in the present entry the reader has. */
@@ -39,9 +39,9 @@ final class DictionarySender {
         }
     }
 
-    DictionarySender(Registry registry, Connection connection) {
+    DictionarySender(Registry registry, PushBuilder output) {
         this.registry = registry;
-        this.connection = connection;
+        this.output = output;
     }
 
     /** Precedes the blocks of each entry. */
@@ -66,7 +66,7 @@ final class DictionarySender {
         LoggedDictionary dictionary = registry.internDictionary(slot, LogEntry.sliceDictionary(entry, slot));
         if (serialNumbersBySlot[slot] != dictionary.serialNumber()) {
             serialNumbersBySlot[slot] = dictionary.serialNumber();
-            connection.send(new DictionaryDefined(slot, dictionary.content()));
+            output.sendMessage(new DictionaryDefined(slot, dictionary.content()));
         }
         definedSlots |= 1L << slot;
     }

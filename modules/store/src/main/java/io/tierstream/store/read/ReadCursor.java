@@ -63,6 +63,7 @@ public final class ReadCursor {
     private final ReaderMemory memory;
     private final SubscriptionLimit subscriptionLimit;
     private final Connection connection;
+    private final PushBuilder output;
     private final DictionarySender dictionarySender;
     private final BlockIndex.Cache blockIndexes;
     private final Long2ObjectMap<Subscription> subscriptions = new Long2ObjectLinkedOpenHashMap<>();
@@ -75,9 +76,6 @@ public final class ReadCursor {
 
     /** Segment ids of the subscriptions that may have to end, or to move the cursor back. */
     private final LongSet unresolvedIds = new LongLinkedOpenHashSet();
-
-    /** Pairs of start and end indexes of the blocks to send from the present entry. */
-    private final IntArrayList selectedRanges = new IntArrayList();
 
     private List<ByteBuf> loadedEntries = List.of();
     private long loadedFirstIndex;
@@ -111,7 +109,8 @@ public final class ReadCursor {
         this.catchUps = catchUps;
         this.memory = memory;
         this.connection = connection;
-        this.dictionarySender = new DictionarySender(dictionaries, connection);
+        this.output = new PushBuilder(context, memory, connection);
+        this.dictionarySender = new DictionarySender(dictionaries, output);
         this.nextIndex = context.writer().getCommittedIndex();
     }
 
@@ -173,6 +172,7 @@ public final class ReadCursor {
     /** {@code inTurn} is true in a task of the {@link CatchUpQueue}. */
     private void sendAvailable(boolean inTurn) {
         sendEntries(inTurn);
+        output.flushBlocks();
         reportQueuedBytes(closed ? 0 : connection.getQueuedBytes());
         reportSubscriptions();
     }
@@ -269,7 +269,7 @@ public final class ReadCursor {
                 }
                 if (finalMessage != null) {
                     subscriptions.remove(subscription.getSegmentId());
-                    connection.send(finalMessage);
+                    output.sendMessage(finalMessage);
                 } else {
                     neededIndex = Math.min(neededIndex, subscription.findEntryIndex(segment));
                 }
@@ -312,7 +312,7 @@ public final class ReadCursor {
         Message finalMessage = result.finalMessage();
         if (finalMessage != null) {
             // A secured connection looks up the segment's stream when it sends.
-            context.state().runWithSegments(result.segments(), () -> connection.send(finalMessage));
+            context.state().runWithSegments(result.segments(), () -> output.sendMessage(finalMessage));
         } else {
             subscriptions.put(subscription.getSegmentId(), subscription);
             unresolvedIds.add(subscription.getSegmentId());
@@ -383,15 +383,13 @@ public final class ReadCursor {
         }
         creditRequested = pushBytes > maxPushBytes;
         if (creditRequested) {
-            connection.send(new CreditNeeded(pushBytes));
+            output.sendMessage(new CreditNeeded(pushBytes));
         }
         return creditRequested;
     }
 
     private void sendBlocks(ByteBuf content) {
         ByteBuf entry = FlatBuffer.borrowView(content);
-        selectedRanges.clear();
-        int selectedBytes = 0;
         boolean packed = LogEntry.isPacked(entry);
         dictionarySender.startEntry();
         BlockIndex blocks = blockIndexes.getIndex(nextIndex, entry);
@@ -409,16 +407,11 @@ public final class ReadCursor {
                 if (segment != null
                         && subscription.needsExpiredEvent(segment, EventBlock.getAppendTimeMicros(entry, index))) {
                     removeSubscription(segment.getId());
-                    connection.send(subscription.createExpiredFailure(segment));
+                    output.sendMessage(subscription.createExpiredFailure(segment));
                     continue;
                 }
-                if (!selectedRanges.isEmpty() && selectedRanges.topInt() == index) {
-                    selectedRanges.popInt();
-                } else {
-                    selectedRanges.add(index);
-                }
-                selectedRanges.add(blockEndIndex);
-                selectedBytes += blockEndIndex - index;
+                output.selectBlock(index, blockEndIndex);
+                creditBytes -= blockEndIndex - index;
                 if (packed) {
                     creditBytes -= dictionarySender.prepareBlock(entry, index, blockEndIndex);
                 }
@@ -427,44 +420,7 @@ public final class ReadCursor {
                 unresolvedIds.add(subscription.getSegmentId());
             }
         }
-        if (selectedBytes > 0) {
-            creditBytes -= selectedBytes;
-            connection.send(createPush(extractSelectedBlocks(content, selectedBytes)));
-        }
-    }
-
-    /** Takes ownership of {@code blocks}, which are from the present entry. */
-    private ReadMessage createPush(ByteBuf blocks) {
-        ByteBuf compressed = connection.isInProcess()
-                ? null
-                : context.writer().getCompressor().tryCompressBlocks(context.loop(), nextIndex, blocks);
-        if (compressed == null) {
-            return new Events(blocks);
-        }
-        blocks.release();
-        return new CompressedEvents(compressed);
-    }
-
-    /** Shares the entry when most of it is selected, and otherwise copies, so that a few bytes do not pin it. */
-    private ByteBuf extractSelectedBlocks(ByteBuf entry, int selectedBytes) {
-        if (selectedRanges.size() == 2 && selectedBytes >= entry.readableBytes() / 2) {
-            return entry.retainedSlice(selectedRanges.getInt(0), selectedBytes);
-        }
-        if (!memory.mayCopyPush(selectedBytes)) {
-            CompositeByteBuf slices = context.loop().getAllocator().compositeDirectBuffer(Integer.MAX_VALUE);
-            for (int index = 0; index < selectedRanges.size(); index += 2) {
-                int startIndex = selectedRanges.getInt(index);
-                slices.addComponent(
-                        true, entry.retainedSlice(startIndex, selectedRanges.getInt(index + 1) - startIndex));
-            }
-            return slices;
-        }
-        ByteBuf blocks = context.loop().getAllocator().directBuffer(selectedBytes);
-        for (int index = 0; index < selectedRanges.size(); index += 2) {
-            int startIndex = selectedRanges.getInt(index);
-            blocks.writeBytes(entry, startIndex, selectedRanges.getInt(index + 1) - startIndex);
-        }
-        return blocks;
+        output.finishEntry(nextIndex, content);
     }
 
     private void queueCatchUp() {

@@ -7,7 +7,7 @@ import java.util.Arrays;
 
 /** The consecutive events of one segment in one window, with a sparse index from offsets to log entries. */
 public final class Run {
-    /** The growth of the window after which the next block of a run is indexed. */
+    /** The growth of the window, in bytes of the log, after which the next block of a run is indexed. */
     private static final long INDEX_INTERVAL_BYTES = 1 << 20;
 
     /** The heap of a run with one index element, including the references to it and its encoding. */
@@ -73,8 +73,8 @@ public final class Run {
     }
 
     void addBlock(long entryIndex, long firstOffset, int eventCount, int recordBytes, long appendTimeMicros) {
-        if (window.getByteCount() - windowBytesAtLastIndexing >= INDEX_INTERVAL_BYTES) {
-            windowBytesAtLastIndexing = window.getByteCount();
+        if (window.getLoggedBytes() - windowBytesAtLastIndexing >= INDEX_INTERVAL_BYTES) {
+            windowBytesAtLastIndexing = window.getLoggedBytes();
             indexedOffsets.add(firstOffset);
             entryIndexes.add(entryIndex);
         }

@@ -320,7 +320,7 @@ public final class Segment {
             addRun(new Run(this, window));
         }
         runs.getLast().addBlock(entryIndex, firstOffset, eventCount, recordBytes, lastAppendTimeMicros);
-        window.addBlock(entryIndex, recordBytes, lastAppendTimeMicros);
+        window.addBlock(entryIndex, EventBlock.getLength(buffer, blockIndex), recordBytes, lastAppendTimeMicros);
         stream.invalidateEncoding();
     }
 

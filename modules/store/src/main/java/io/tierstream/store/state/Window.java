@@ -33,6 +33,9 @@ public final class Window {
     /** A snapshot does not have this count, so each of its events counts as a block. */
     private long maxBlockCount;
 
+    /** The length of the blocks that were added to this object, whose values may be packed. */
+    private long loggedBytes;
+
     private long minAppendTimeMicros;
     private boolean closed;
     private long heapBytes;
@@ -127,7 +130,12 @@ public final class Window {
         byteCount += run.getByteCount();
     }
 
-    void addBlock(long entryIndex, int recordBytes, long appendTimeMicros) {
+    long getLoggedBytes() {
+        return loggedBytes;
+    }
+
+    void addBlock(long entryIndex, int blockBytes, int recordBytes, long appendTimeMicros) {
+        loggedBytes += blockBytes;
         minAppendTimeMicros = Math.min(minAppendTimeMicros, appendTimeMicros);
         endIndex = entryIndex + 1;
         byteCount += recordBytes;
