@@ -7,7 +7,6 @@ import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.PackedRecords;
 import io.tierstream.protocol.message.ReadMessage.DictionaryDefined;
 import io.tierstream.protocol.model.Bytes;
-import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.store.log.LogEntry;
 import io.tierstream.store.log.LoggedDictionary;
 import java.nio.ByteBuffer;

@@ -90,7 +90,9 @@ final class PushBuilder {
         }
         ByteBuf blocks = pendingBlocks != null
                 ? pendingBlocks
-                : context.loop().getAllocator().directBuffer(Math.min(4 * selectedBytes, MERGED_PUSH_BYTES), MERGED_PUSH_BYTES);
+                : context.loop()
+                        .getAllocator()
+                        .directBuffer(Math.min(4 * selectedBytes, MERGED_PUSH_BYTES), MERGED_PUSH_BYTES);
         pendingBlocks = copySelectedBlocks(entry, blocks);
     }
 

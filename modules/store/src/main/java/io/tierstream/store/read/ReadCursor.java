@@ -1,15 +1,12 @@
 package io.tierstream.store.read;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.CompositeByteBuf;
 import io.tierstream.protocol.codec.FlatBuffer;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.ReadMessage;
-import io.tierstream.protocol.message.ReadMessage.CompressedEvents;
 import io.tierstream.protocol.message.ReadMessage.CreditNeeded;
-import io.tierstream.protocol.message.ReadMessage.Events;
 import io.tierstream.protocol.message.ReadMessage.GrantCredit;
 import io.tierstream.protocol.message.ReadMessage.LimitOverdraft;
 import io.tierstream.protocol.message.ReadMessage.Subscribe;
@@ -22,7 +19,6 @@ import io.tierstream.store.index.Tasks;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.LogEntry;
 import io.tierstream.store.state.Segment;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
