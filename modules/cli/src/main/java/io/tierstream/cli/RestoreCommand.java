@@ -62,9 +62,15 @@ final class RestoreCommand implements Callable<Integer> {
                 System.out.printf("New admin token, which cannot be shown again: %s%n", adminToken.formatWithSecret());
             }
         }
+        if (!result.missingContainerIds().isEmpty()) {
+            System.err.printf(
+                    "tierstream: the bucket has nothing of the containers %s, so a stream that was wholly in those is missing and"
+                            + " not listed. If the bucket is an incomplete copy, restore a complete one into another cluster%n",
+                    result.missingContainerIds());
+        }
         MissingChunks missing = result.missingChunks();
         if (missing.objectKeys().isEmpty()) {
-            return ExitCode.OK;
+            return result.missingContainerIds().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
         }
         missing.objectKeys().forEach(key -> System.err.println("missing: " + key));
         System.err.printf(
@@ -97,6 +103,7 @@ final class RestoreCommand implements Callable<Integer> {
         fields.put("omitted_streams", result.omittedStreamNames());
         fields.put("missing_event_count", result.missingChunks().eventCount());
         fields.put("missing_chunks", result.missingChunks().objectKeys());
+        fields.put("missing_containers", result.missingContainerIds());
         if (adminToken != null) {
             fields.put("admin_token", adminToken.formatWithSecret());
         }

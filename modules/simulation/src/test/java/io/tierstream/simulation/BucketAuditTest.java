@@ -129,6 +129,20 @@ class BucketAuditTest {
         assertThatThrownBy(scenario::restoreCluster).hasMessageContaining("has no manifest");
     }
 
+    @Test
+    void restoreNamesTheContainersOfWhichTheBucketHasNothing() {
+        writeHistory();
+        SimulatedObjectStore original = stopCluster();
+        startClusterOnCopy(original, _ -> {});
+        assertThat(scenario.restoreCluster().missingContainerIds()).isEmpty();
+
+        startClusterOnCopy(original, copy -> {
+            var _ = copy.removeObjects(key -> ObjectKeys.parseContainerId(key) >= 4);
+        });
+
+        assertThat(scenario.restoreCluster().missingContainerIds()).containsExactly(4, 5);
+    }
+
     /** A stream derives its writer entries from the fingerprints only once. */
     @Test
     void deduplicatesResendsAfterMissingFingerprintsArePutBack() {

@@ -111,6 +111,6 @@ final class RestoreAudit {
                 completeBefore,
                 streams,
                 result.omittedStreamNames(),
-                new MissingChunks(missingEventCount, List.copyOf(missingKeys)));
+                new MissingChunks(missingEventCount, List.copyOf(missingKeys)), result.missingContainerIds());
     }
 }

@@ -1,5 +1,6 @@
 package io.tierstream.client.admin;
 
+import java.util.stream.IntStream;
 import io.tierstream.client.RestoreResult;
 import io.tierstream.client.RestoreResult.RestoredStream;
 import io.tierstream.client.cluster.ClusterClient;
@@ -71,6 +72,7 @@ final class RestoreOperation {
     private long generation;
     private String clusterId = "";
     private List<Integer> manifestContainerIds = List.of();
+    private int lostContainerCount;
 
     /** {@code existingStreams} are those of the controller, which an interrupted restore has added. */
     RestoreOperation(ClusterClient cluster, List<StreamInfo> existingStreams) {
@@ -92,6 +94,7 @@ final class RestoreOperation {
                 .thenCompose(claim -> {
                     generation = claim.generation();
                     manifestContainerIds = claim.manifestContainerIds();
+                    lostContainerCount = claim.containerCount();
                     return claim.finished() ? reportFinishedRestore() : runRemainingSteps();
                 })
                 .thenApply(ignored -> createResult());
@@ -312,7 +315,11 @@ final class RestoreOperation {
                         restoredStreams.values().stream().map(RestoredStream::completeBefore))
                 .min(Comparator.naturalOrder())
                 .orElse(null);
-        return new RestoreResult(completeBefore, List.copyOf(restoredStreams.values()), List.copyOf(omittedNames));
+        List<Integer> missingIds = IntStream.range(0, lostContainerCount)
+                .filter(id -> !manifestContainerIds.contains(id))
+                .boxed()
+                .toList();
+        return new RestoreResult(completeBefore, List.copyOf(restoredStreams.values()), List.copyOf(omittedNames), new RestoreResult.MissingChunks(0, List.of()), missingIds);
     }
 
     private static Instant convertTime(long timeMicros) {

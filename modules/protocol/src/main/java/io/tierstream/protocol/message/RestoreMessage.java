@@ -30,10 +30,11 @@ public sealed interface RestoreMessage extends Message {
      * The restore that this cluster has begun.
      *
      * @param manifestContainerIds the containers that have a manifest, in order; empty if {@code finished}
+     * @param containerCount the greatest that a manifest states, or 0
      * @param finished whether this cluster has finished the restore of {@code generation}, so that no step remains
      */
     @TypeId(211)
-    record BucketClaimed(long generation, List<Integer> manifestContainerIds, boolean finished)
+    record BucketClaimed(long generation, List<Integer> manifestContainerIds, int containerCount, boolean finished)
             implements RestoreMessage {}
 
     /**

@@ -1,5 +1,6 @@
 package io.tierstream.store.catalog;
 
+import io.tierstream.protocol.codec.Since;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.runtime.Completions;
@@ -19,8 +20,9 @@ import java.util.concurrent.CompletableFuture;
  * exists, so the bucket alone holds the tiered history.
  *
  * @param completeBeforeMicros every event that the container had accepted with an earlier append time is tiered
+ * @param containerCount that of the cluster, by which a restore notices a container without any object; 0 if unknown
  */
-public record CatalogManifest(int containerId, long completeBeforeMicros, Checkpoint checkpoint) {
+public record CatalogManifest(int containerId, long completeBeforeMicros, Checkpoint checkpoint, @Since(4) int containerCount) {
     private static final int MAX_READ_ATTEMPTS = 5;
 
     /** Format version 3 has stored such objects beside the manifests. */

@@ -81,6 +81,10 @@ final class ContainerFence implements UploadFence {
         return buckets;
     }
 
+    int getContainerCount() {
+        return registry.getContainerCount();
+    }
+
     ManifestTracker getManifests() {
         return manifests;
     }

@@ -25,6 +25,16 @@ public final class FenceRegistry {
     private Phase clusterPhase = Phase.UNCHECKED;
     private List<Integer> awaitedContainerIds = List.of();
 
+    private int containerCount;
+
+    public synchronized void setContainerCount(int count) {
+        containerCount = count;
+    }
+
+    synchronized int getContainerCount() {
+        return containerCount;
+    }
+
     /** Returns whether every container has extended its chain since the last restart of all stores. That stays true. */
     public synchronized boolean isOpen() {
         return clusterPhase == Phase.EXTENDED;

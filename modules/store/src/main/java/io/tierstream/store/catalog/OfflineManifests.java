@@ -28,6 +28,7 @@ public final class OfflineManifests {
     private final BucketClient bucket;
     private final int containerId;
     private @Nullable ManifestKey newestKey;
+    private int containerCount;
 
     public OfflineManifests(BucketClient bucket, int containerId) {
         this.bucket = bucket;
@@ -97,7 +98,7 @@ public final class OfflineManifests {
                 snapshot.logEndIndex(),
                 snapshot.completeBeforeMicros());
         var manifest = new CatalogManifest(
-                containerId, snapshot.completeBeforeMicros(), snapshot.state().createCheckpoint(nowNanos));
+                containerId, snapshot.completeBeforeMicros(), snapshot.state().createCheckpoint(nowNanos), containerCount);
         return checkNewestKey()
                 .thenCompose(_ -> bucket.runOnWorker(() -> FrameCodec.encodeFrame(CatalogManifest.class, manifest)))
                 .thenCompose(content -> bucket.writeObject(key, content))
@@ -131,6 +132,7 @@ public final class OfflineManifests {
     private CompletableFuture<Optional<LogSnapshot>> readSnapshot(ManifestKey key) {
         return bucket.readObject(key.objectKey(), content -> CatalogManifest.decodeManifest(key.objectKey(), content))
                 .thenApply(manifest -> {
+                    containerCount = manifest.containerCount();
                     var state = new ContainerState();
                     state.applyRecord(manifest.checkpoint(), 0, 0);
                     return Optional.of(new LogSnapshot(

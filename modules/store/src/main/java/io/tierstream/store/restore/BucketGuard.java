@@ -106,6 +106,7 @@ public final class BucketGuard implements BucketAccess {
 
     /** The first view starts the watching of the owner. Call it on the loop. */
     public void onViewChanged(ClusterView view) {
+        fenceRegistry.setContainerCount(view.containers().size());
         if (clusterId.isEmpty()) {
             clusterId = view.clusterId();
             loop.schedule(FIRST_CHECK_TIMEOUT_NANOS, () -> startingUp = false);

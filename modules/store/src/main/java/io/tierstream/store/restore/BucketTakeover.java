@@ -85,7 +85,7 @@ final class BucketTakeover {
     private CompletableFuture<Message> claimBucket(BucketOwner owner, boolean restorePending) {
         boolean resumed = owner.clusterId().equals(clusterId);
         if (generation > 0 && owner.equals(new BucketOwner(generation + 1, clusterId, false))) {
-            return CompletableFuture.completedFuture(new BucketClaimed(generation, List.of(), true));
+            return CompletableFuture.completedFuture(new BucketClaimed(generation, List.of(), 0, true));
         } else if (owner.equals(BucketOwner.NONE) || owner.allowsChangesBy(clusterId)) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
@@ -98,17 +98,19 @@ final class BucketTakeover {
         }
         return checkOwnerRecords(owner)
                 .thenCompose(_ -> CatalogManifest.readAllNewest(bucket))
-                .thenCompose(manifests -> checkContainers(manifests.stream().map(CatalogManifest::containerId)))
-                .thenCompose(
-                        containerIds -> (resumed ? CompletableFuture.completedFuture(owner) : createOwner(owner, true))
-                                .thenCompose(claim -> completeClaim(checkOwnership(claim), containerIds)));
+                .thenCompose(manifests -> {
+                    int containerCount = manifests.stream().mapToInt(CatalogManifest::containerCount).reduce(0, Math::max);
+                    return checkContainers(manifests.stream().map(CatalogManifest::containerId))
+                            .thenCompose(containerIds -> (resumed ? CompletableFuture.completedFuture(owner) : createOwner(owner, true))
+                                    .thenCompose(claim -> completeClaim(checkOwnership(claim), containerIds, containerCount)));
+                });
     }
 
     /** The previous owner may have added containers until the claim. */
-    private CompletableFuture<Message> completeClaim(BucketOwner claim, List<Integer> earlierIds) {
+    private CompletableFuture<Message> completeClaim(BucketOwner claim, List<Integer> earlierIds, int containerCount) {
         return CatalogManifest.listContainerIds(bucket)
                 .thenCompose(listedIds -> checkContainers(Stream.concat(earlierIds.stream(), listedIds.stream())))
-                .thenApply(containerIds -> new BucketClaimed(claim.generation(), containerIds, false));
+                .thenApply(containerIds -> new BucketClaimed(claim.generation(), containerIds, containerCount, false));
     }
 
     /** A copy that lacks its last owner records would make the restored cluster repeat a generation. */
