@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.cli.cluster.ClusterSpec;
@@ -107,6 +108,33 @@ class VoterLossIT {
         startCluster("restored", 1, Map.of("restore.cluster-id", clusterId));
         commands.runCommand("restore");
         assertThat(commands.runCommand("read events").getLines()).containsExactly("first");
+    }
+
+    /** Two voters have old logs, which the positions beside them contradict. */
+    @Test
+    void refusedDeclarationLeavesTheDeclaredVotersLogIntact() throws IOException {
+        for (int nodeId : List.of(1, 2)) {
+            Directories.copyRecursively(getRaftDirectory(nodeId), directory.resolve("old-raft-" + nodeId));
+        }
+        launchNodes(1, 2, 3);
+        commands.runCommand("stream create later --timeout 60s");
+        killNodes();
+        for (int nodeId : List.of(1, 2)) {
+            Directories.deleteRecursively(getRaftDirectory(nodeId));
+            Files.move(directory.resolve("old-raft-" + nodeId), getRaftDirectory(nodeId));
+        }
+        launchNodes(1, 2);
+        waitForStatus("until voters [3] answer");
+        assertThat(commands.runFailingCommand(2, "cluster declare-lost 3 --timeout 60s")).contains("old copy");
+
+        launchNodes(3);
+
+        assertThat(commands.runCommand("stream list --timeout 60s").output()).contains("later");
+        assertThat(commands.runCommand("read events").getLines()).containsExactly("first");
+    }
+
+    private Path getRaftDirectory(int nodeId) {
+        return cluster.getNodeDataDirectory(nodeId).resolve("raft");
     }
 
     private void startCluster(String name, int nodeCount, Map<String, String> settings) throws IOException {

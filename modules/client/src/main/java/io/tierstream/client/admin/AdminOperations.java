@@ -184,16 +184,34 @@ public final class AdminOperations {
                         layout, new TruncateStream(name, layout.stream().streamId(), beforeMicros)));
     }
 
-    /** Returns the time before which it has truncated. */
+    /** Returns the time before which it has truncated. It measures the age again if the cluster time is set meanwhile. */
     public CompletableFuture<Instant> truncateStream(String name, Duration age) {
-        return fetchClusterTime(age)
-                .thenCompose(time -> truncateStream(name, time).thenApply(ignored -> time));
+        return getLayoutForChange(name).thenCompose(layout -> truncateByAge(layout, age));
+    }
+
+    private CompletableFuture<Instant> truncateByAge(Layout layout, Duration age) {
+        StreamInfo stream = layout.stream();
+        return fetchReading(age)
+                .thenCompose(reading -> removeEvents(
+                                layout,
+                                new TruncateStream(stream.name(), stream.streamId(), reading.timeMicros(), reading.timeVersion()))
+                        .thenApply(ignored -> toInstant(reading)))
+                .exceptionallyCompose(error -> Failures.unwrapError(error).getCode() == ErrorCode.FENCED
+                        ? truncateByAge(layout, age)
+                        : CompletableFuture.failedFuture(error));
     }
 
     /** See {@link GetClusterTime}. */
     public CompletableFuture<Instant> fetchClusterTime(Duration age) {
-        return cluster.callController(new GetClusterTime(TimeUnit.MICROSECONDS.convert(age)), ClusterTimeReading.class)
-                .thenApply(reading -> Instant.EPOCH.plus(reading.timeMicros(), ChronoUnit.MICROS));
+        return fetchReading(age).thenApply(AdminOperations::toInstant);
+    }
+
+    private CompletableFuture<ClusterTimeReading> fetchReading(Duration age) {
+        return cluster.callController(new GetClusterTime(TimeUnit.MICROSECONDS.convert(age)), ClusterTimeReading.class);
+    }
+
+    private static Instant toInstant(ClusterTimeReading reading) {
+        return Instant.EPOCH.plus(reading.timeMicros(), ChronoUnit.MICROS);
     }
 
     public CompletableFuture<Void> deleteStream(String name) {

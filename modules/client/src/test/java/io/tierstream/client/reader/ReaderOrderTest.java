@@ -182,7 +182,7 @@ class ReaderOrderTest {
 
     @Test
     void endsAFollowerOnIdleSegmentsOnlyWhenTheStoresHavePassedItsEndTime() {
-        cluster.controllerScript = request -> new ClusterTimeReading(cluster.appendTimeMicros);
+        cluster.controllerScript = request -> new ClusterTimeReading(cluster.appendTimeMicros, 1);
         cluster.createStream("m");
         Instant now = Instant.ofEpochMilli(fixture.client.getLoop().getWallTimeMicros() / 1000);
         RecordingReader reader = fixture.openReader(FOLLOW.withToTime(now.plusSeconds(5)));

@@ -86,5 +86,5 @@ public sealed interface ClockMessage extends Message {
     record GetClusterTime(long ageMicros) implements ClockMessage {}
 
     @TypeId(586)
-    record ClusterTimeReading(long timeMicros) implements ClockMessage {}
+    record ClusterTimeReading(long timeMicros, long timeVersion) implements ClockMessage {}
 }

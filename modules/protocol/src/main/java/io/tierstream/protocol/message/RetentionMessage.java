@@ -19,9 +19,15 @@ public sealed interface RetentionMessage extends Message {
      * them. The result is {@code Success}.
      *
      * @param streamId keeps a repeat from truncating a later stream of the same name
+     * @param timeVersion that of the {@code ClusterTimeReading} that gave {@code beforeMicros}, or 0. If the time has been set since,
+     *     new events can precede {@code beforeMicros}, and the request fails with {@code FENCED}.
      */
     @TypeId(200)
-    record TruncateStream(String name, long streamId, long beforeMicros) implements RetentionMessage {}
+    record TruncateStream(String name, long streamId, long beforeMicros, long timeVersion) implements RetentionMessage {
+        public TruncateStream(String name, long streamId, long beforeMicros) {
+            this(name, streamId, beforeMicros, 0);
+        }
+    }
 
     /**
      * Asks the controller to delete a stream, and waits until its containers refuse appends. The result is {@code Success},
