@@ -76,7 +76,28 @@ With `OLD_BUCKET_COPY` as 30% of the faults, 120 seeds each: 7 failed without th
 ## Cost
 
 - After a start of all stores, tiering starts about 0.5 s later in the simulator, and one container that cannot recover or check its bucket delays it for all.
-  Appends and reads continue, and status names the container (`containers_awaited`).
+  Appends and reads [wait too](bugs/late-container-hides-rollback.md), and status names the container (`containers_awaited`).
 - A lost head stops its container's tiering to that bucket, and as a witness that of the others, until an operator replaces it. A lost chunk no longer does.
-- A check reads one byte of each witness. After a start or a flush of n containers, up to n uploads overlap, so the next checks cost up to n² GET in all. That was not measured in a large cluster.
+- A check reads one byte of each witness. After a start or a flush of n containers, up to n uploads overlap, so the next checks cost up to n² GET in all. See below.
 - A window's confirmation takes up to seven round trips instead of three. Its throughput was not measured.
+
+## Reads of witnesses after a start
+
+Each container read the first record of every other before its first manifest. The containers now spread those manifests over 10 ms for each witness beyond 16, so the
+first ones displace the records, and the later ones read only the manifests that overlap. No check is weaker. GET requests in the 12 s after a start of all stores, in the simulator with 15 to 60 ms a request, one seed:
+
+| Containers | Before | Now |
+| --- | --- | --- |
+| 48 | 2,784 | 1,828 |
+| 128 | 18,313 | 8,714 |
+
+With 128 containers, the last one starts to tier up to 1.1 s later. Under load the cost remains the rate of windows times the records that overlap, which is quadratic in the loaded containers; it was not measured.
+Requiring only the latest witness would make it linear, but a copy that was made during an overlap would then pass ([that bug](bugs/recent-bucket-copy-passes.md)).
+
+## Why the record follows the upload
+
+Writing both at once would save a PUT of latency. But a copy of the bucket that is made between the record's creation and the end of the upload has the head, and lacks the chunk.
+Every later check passes on it, since those require records and not chunks, and the events have left the journal. Requiring the chunks too is the mechanism that the chain replaced.
+
+So the latency stays, but it need not limit throughput: a window holds its part of the memory budget until it is confirmed, only so that a lost write can be repeated from memory.
+Releasing it after the PUT, and encoding the window again from the journal in that rare case, is not built.

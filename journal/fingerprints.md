@@ -55,7 +55,7 @@ At first, both needed state from [another container's manifest](bugs/restored-pr
   With hundreds of writers the mask is full, so a refusal can read all 20,000 windows of a week. A long resend continues near its last match.
 - An id that stays active keeps its entries beyond 7 days. An older resend used to be acknowledged unchecked, and is now refused.
 - Two different events match with a probability of 2^-64 for each pair that a lookup compares. The CRCs do not resist a writer that deceives itself.
-- A restore stops at a missing or corrupt fingerprint object or index page, until it is put back or [declared lost](bugs/audit-ignores-index-and-fingerprints.md). One that is damaged in the seconds after that check is skipped with a warning.
+- A restore stops at a missing or corrupt fingerprint object or index page, until it is put back or [declared lost](bugs/audit-ignores-index-and-fingerprints.md). One that is damaged after that check was at first skipped with a warning; its stream now waits for it by the same rule.
 - For 7 days after the upgrade, an event that reuses a [sequence from before format 4](#sequences-from-before-format-4) is still acknowledged and not stored.
 
 Single runs on three nodes of a busy host, with windows of 2 s. The rows with HTTP are from before lookups [shared their reads](bugs/resend-floods-slow-bucket.md).

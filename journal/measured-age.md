@@ -19,7 +19,7 @@ below which a store stamps nothing. Once the owners of all containers have confi
 Intervals of different leaders do not overlap, so the elapsed time never advances faster than a monotonic clock. No wall clock appears in the argument.
 
 A model reviewer has checked it, and added one limit: step 4 does not withdraw a cutoff that was already returned. Retention is safe, since it passes only bounds that the containers have logged.
-`truncate --before AGE` takes two requests. If `confirm-clocks` sets the time back by more than AGE between them, an idle container can stamp a new event before the cutoff. The second request is refused if the cutoff is then over 5 s in the future, which leaves steps of about AGE to AGE + 5 s. Found by reading, and not reproduced.
+`truncate --before AGE` takes two requests. If `confirm-clocks` sets the time back by more than AGE between them, an idle container can stamp a new event before the cutoff. The second request is refused if the cutoff is then over 5 s in the future, which leaves steps of about AGE to AGE + 5 s. The request therefore names the version of the time that gave its cutoff, and the client measures again if that has changed (`TruncationByAgeTest`).
 
 | Option | Outcome |
 | --- | --- |

@@ -23,7 +23,7 @@ The cost is that a cluster which has lost only its controller's log needs a rest
 
 1. `VoterRecovery` counts lost and empty voters together. If they are a majority, it refuses the declaration and keeps waiting. A first start needs all voters.
 2. A declaration changes no id and overrides no guard.
-3. One lost and one old voter of three are a majority too, which the voters cannot see. So after a declaration, `RollbackGuard` needs the position of
+3. One lost and one old voter of three are a majority too, which the voters cannot see. So after a declaration, and [before its election](bugs/refused-declaration-overwrites-log.md), `RollbackGuard` needs the position of
    every member that is not lost. `LossDeclarations` ends that when the node receives a later position. Ending it at the next election was wrong,
    since the elected voter may never pass its guard.
 4. `Recovery` stops if a replica has entries of an epoch that the extent list lacks.
@@ -71,7 +71,7 @@ So every system answers in H2 as in H1, without e. The proof needs some finite w
 
 **Refuted:** a third condition, that only a container which does not recover has later objects. Its histories are equal too, but nothing promises an answer in H1.
 After a restart of a majority, the guarantees let reads and appends wait for an absent node, and the brief lets them be delayed. While the bucket answers, a system can therefore wait
-for every container, without a timeout. The product does not: [late-container-hides-rollback](bugs/late-container-hides-rollback.md).
+for every container, without a timeout. The product now does: [late-container-hides-rollback](bugs/late-container-hides-rollback.md).
 
 ### One voter is old and one is lost
 
@@ -85,12 +85,10 @@ The cluster has three nodes, the voters A, B and C.
 H1 must lead, so H2 leads without the change. No system therefore detects a change that no surviving disk has, and none can ensure that a disk beyond a majority has it.
 
 **Corrected.** The first version stalled the disks of all further nodes, although nothing promises progress then, and it omitted the bucket, which could have held the change.
-So the proof does not cover a change that a healthy surviving node could have saved before its confirmation. Such a node lacks it for a heartbeat and up to 200 ms:
+So the proof does not cover a change that a healthy surviving node could have saved before its confirmation. The leader now waits for those nodes:
 [unsaved-position-hides-old-log](bugs/unsaved-position-hides-old-log.md).
 
 ### Others
 
-- A declaration lets the other voters elect one of them before the guard can compare its log. If the guard then refuses, and the declared voter was not lost, its log
-  is overwritten when it returns. That is avoidable: [refused-declaration-overwrites-log](bugs/refused-declaration-overwrites-log.md).
 - Rule 4 sees only the listed replicas of an unsealed extent, and no later extent of the same epoch. It supplements rule 3.
 - The simulator's consensus has one log, so rule 1 is tested only on real Ratis and real processes.

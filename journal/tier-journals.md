@@ -52,10 +52,12 @@ A model reviewer has checked this, and added that condition: moving every group 
 reached a replica, and those entries were acknowledged. In another, it replaced them on lost nodes. Only an entry or object that depends on the replaced entries can differ, and then the inferred end is dropped.
 Otherwise the same argument applies, and no later program can add a field to these logs. Requiring consecutive epochs was rejected: it would put a gap in the first history although no directory is missing,
 and a restore drops the later segments of a gap's keys.
-A model reviewer has checked this by reading. It holds for the entries that are taken, if the journals, the checkpoints and the manifest are the only evidence. Two parts are not proved unavoidable, and have no test:
+A model reviewer has checked this by reading. It holds for the entries that are taken, if the journals, the checkpoints and the manifest are the only evidence.
 
-- The reported time can follow the lost events. A time that stops at an inferred end between epochs that are not consecutive would be true in both histories, and lose no event.
-- A surviving voter's log can have the extents of epoch 2, and the bucket can have a chunk of that owner which no manifest names. The command compares neither with an inferred end.
+The reported time could follow the lost events. It now stops at the unproven entries before an inferred end, unless the next epoch is consecutive and has its first entry, so it is true in both histories.
+`MergedLogTest` covers that index; no test runs the command on such journals, since the simulator writes only the present format.
+
+One part is not proved unavoidable. A surviving voter's log can have the extents of epoch 2, and the bucket can have a chunk of that owner which no manifest names. The command compares neither with an inferred end.
 
 ## Measurements
 

@@ -15,11 +15,9 @@ without an object that is lost for good. The daily check reads no footer, since 
 
 A pack is declared lost by a second object, `KEY.lost`, since a placeholder would overwrite its intact pages.
 
-**Limit.** A copy can lack every manifest, pack and chunk of a container. Without that container's fence chain, it equals the bucket of a cluster whose container never reached it, which a restore must accept, since no stored
-format lists the containers. No reported stream is wrong: one with a segment there gets a time before that segment's events (`FrontierSearch.computeCompleteTime`). Only a stream that was wholly there goes unreported.
-
-A model reviewer has checked this by reading. It holds only if the copy also lacks the stream's `table/` and `lineage/` objects, which can name it. The restore does not use them, or a remaining fence chain, to find a container.
-It is a limit of the present formats, not of every system: a manifest could list the containers that are known to have stored one. Neither case has a test.
+**A container without any object.** A copy can lack every object of a container, and then equals the bucket of a cluster whose container never reached it, which a restore must accept.
+A stream that was wholly there went unreported. Each manifest now has the cluster's container count, and the restore names the containers without a manifest and exits with 1.
+Manifests of formats 1 to 3 have no count. A stream with only some segments there gets a time before their events (`FrontierSearch.computeCompleteTime`).
 
 **Tests.** `BucketAuditTest`, which also finds no false alarm beside compaction, truncation and deletion. The simulated bucket now fails a read past the end as `S3ObjectStore` does.
 

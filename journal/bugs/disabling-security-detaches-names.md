@@ -16,6 +16,12 @@ The file stays, since a node serves from its journal while the bucket is unreach
 
 **Limit.** A bucket that only earlier releases have used does not record the mode, and a cluster without security could have stored the same names. Its restore is not checked.
 
+1. A secured cluster of format 3 stores the group `g` of the principal `p` as `p/g`. A cluster without security stores its group `p/g` in the same way, which the runbook relies on.
+2. The only other trace is `revoked/`. A secured cluster that has revoked no token has no such object, and one that disabled security under an earlier release keeps them.
+3. So two buckets are equal, of which one must restore without security. Writer ids do not matter, since a restore keeps no writer entry from before format 4.
+
+Refusing every old bucket with a slash in a group name would need an override, and stop a documented restore. This argument is from reading, and has not been checked.
+
 **Tests.** The two runbook tests of `EnablingSecurityTest`, and `DataDirectoryTest`.
 
 **Cost.** An empty file, an object, and one request with each write of an owner record.

@@ -12,6 +12,9 @@ it keeps the sessions of stores that have lost power until their timeout.
 **Fix.** A voter sends a phase only to a store whose incarnation is in its view, and counts only reports with that view's version. So the reporter ran after the
 receiver's start. Witnesses count from every report, as before. The same rule excludes the container phases of ended processes.
 
+A rolled-back log repeats versions, so a delayed heartbeat could still have the right one. A report now has a digest of the members' incarnations instead, which are random.
+That case was found by reading, and is tested only in `FenceRelayTest`.
+
 **Cost.** A restarted store learns that the fence is open about two heartbeats later, and only once it is registered. Until then it owns no container.
 
 **Tests.** `DelayedHeartbeatTest` and `FenceRelayTest.restartedStoreIsOpenedOnlyByAStoreThatHasSeenItsIncarnation`. The fix changes the seed's schedule, so it was also

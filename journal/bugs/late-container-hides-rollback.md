@@ -1,14 +1,16 @@
-# Old copies of all directories answer from their past while the only changed container recovers
+# Old copies of all directories answered from their past while the only changed container recovered
 
-**Open.** A wrong answer after a rollback of all data directories. Nothing is tiered or deleted, and the stores stop when that container has recovered.
+**Fixed.** A wrong answer after a rollback of all data directories. Nothing was tiered or deleted.
 
 **Found by** a model reviewer of the [proof](../stale-controller-log.md#limits) that called this a limit. Seven simulated nodes started from old copies beside a healthy bucket.
-One journal was unreachable for 40 s, and the stream list lacked a created and flushed stream. With 5 s, the request was refused.
+One journal was unreachable for 40 s, and the stream list lacked a created and flushed stream.
 
-**Cause.** Each container compares only its own objects, and `CatalogGate` stops waiting 15 s after the first one is ready. Two related cases were read in the code, and not run:
-a container serves open readers and writers after its own comparison, and a node that alone cannot reach the bucket skips its comparisons.
+**Cause.** Each container compares only its own objects, but served after its own comparison or a timeout, and `CatalogGate` stopped waiting 15 s after the first one was ready.
 
-**Fix, not built.** While any node reaches the bucket, the gate and the containers can wait for all comparisons, as tiering does. Deleting the gate's timeout would fix only the controller's answers.
-The cost is that one container which cannot recover after a start of all stores stops all streams.
+**Fix.** Both timeouts are deleted. The leader announces one decision, the phase `COMPARED`: every container has compared its log, or the comparisons of every owner fail or hang.
+A node that alone cannot reach the bucket loses its containers by probation, and their next owners compare them. An incomplete, corrupt or foreign bucket counts as compared, since it shows no later history.
 
-**Test.** `RollbackEvidenceTest.oldCopiesListNoStreamsIfTheOnlyChangedContainerRecoversLate` is expected to fail.
+**Cost.** After a start of all stores, one container that cannot recover stops all streams; it already stopped all tiering. So does an owner that cannot reach the bucket while another can,
+if it cannot be put on probation. Status names the containers.
+
+**Tests.** `RollbackEvidenceTest`, `UnprovenCatalogTest` and `FenceRelayTest`.

@@ -1,15 +1,27 @@
-# A refused declaration lets old voters overwrite the only current log
+# A refused declaration let old voters overwrite the only current log
 
-**Open.** It takes one voter with an old disk, one that lags, and a `declare-lost` of the intact third one, which the manual forbids. [`tier-journals`](../../docs/history.md#tier-the-journals) and a restore remain.
+**Fixed.** It took one voter with an old disk, one that lagged, and a `declare-lost` of the intact third one.
 
 **Found by** a model tester, on real processes with dedicated voters. The declaration was refused as an old copy. When the declared voter returned, as status advised, nobody led within 60 s.
 
-**Cause.** The declaration ends `VoterRecovery`'s wait, so Ratis elects a leader, which appends its configuration before `RollbackGuard` can refuse. That entry outranks the returning voter's log.
-In 9 runs on real Ratis, its committed entry was overwritten in 7. In the other 2 it kept that entry and missed the leader's next one, so **the voters' states differed**.
-The inferred cause is a reused term, which the old disk had forgotten, so that Raft took two entries for one. What a controller then answers was not tested.
+**Causes.** In 9 runs on real Ratis, the declared voter's committed entry was overwritten in 7. In the other 2 it kept that entry and missed the leader's next one, so the voters' states differed.
 
-[guard-refuses-newer-directory](guard-refuses-newer-directory.md) is another bug: it leaves the newer log intact, and deleting a position ends it.
+1. The declaration ended `VoterRecovery`'s wait, so Ratis elected a leader, which appended its configuration before `RollbackGuard` could refuse. That entry outranked the returning voter's log.
+2. The old disk had forgotten a term, and the election used it again, so that Raft took two entries for one. This cause is inferred.
 
-**Fix, not built.** After a declaration, a voter can compare the positions of all remaining nodes with the best log before it supports a candidate. That needs positions for a log that is not yet applied.
+**Fix.** After a declaration, each voter replays its whole log, committed or not, into a second state (`LogPreview`), and runs the guard on it. That is the state with which it would lead.
+Its answers to the other voters carry the verdict, and the declaration counts only once the most recent log is accepted. The election then starts at the next multiple of 2^32 as its term.
 
-**Test.** `RatisConsensusTest.declaredVoterKeepsItsCommittedEntryIfTheOthersHaveProposedNothing` is expected to fail. It has no guard, so the fix must give it a witness. The simulator's consensus has one log, and cannot show this.
+| Option | Why not |
+| --- | --- |
+| Raft indexes in the nodes' positions | Needs no replay, but only the log lists the nodes that must be heard. |
+| A candidate checks only itself | A voter that has kept running stands before it receives the declaration. |
+| The returning voter keeps its log | It cannot tell its committed entries from others, and the rest have already committed a conflicting one. |
+| Each voter adds 2^32 to the greatest term that it has heard | Built first. The sums differed, an inactive voter of a joint configuration cannot report its term, and `RatisJointElectionTest` elected nobody. |
+
+**Limits.** If no remaining node has seen the lost entry, the declaration is accepted, and the returning voter takes the others' log ([proof](../stale-controller-log.md#one-voter-is-old-and-one-is-lost)).
+A second accepted declaration repeats the first one's terms if every remaining log precedes that one. Only a declared voter that still returns is exposed to that; it was not tested.
+
+**Cost.** One replay on each voter for each declaration.
+
+**Tests.** The three tests of `RatisConsensusTest` that start with `declar`, `VoterRecoveryTest`, and `VoterLossIT.refusedDeclarationLeavesTheDeclaredVotersLogIntact` on real processes.

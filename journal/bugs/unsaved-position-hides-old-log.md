@@ -1,12 +1,16 @@
-# An old controller log leads if a power cut precedes the saving of a later position
+# An old controller log led if a power cut preceded the saving of a later position
 
-**Open.** A confirmed administrative change is lost. It takes a power cut of all nodes within a heartbeat and 200 ms of the first change after a copy of the log, and then a majority of old or lost voters.
+**Fixed.** A confirmed administrative change was lost. It took a power cut of all nodes within a heartbeat and 200 ms of the first change after a copy of the log, and then a majority of old or lost voters.
 
-**Found by** a model reviewer of the [proof](../stale-controller-log.md#limits), which does not cover healthy nodes. Seven simulated nodes lost power when a creation was confirmed,
-and the voters started from logs that preceded it. The stream list lacked the stream. With a power cut 1 s later, the request was refused.
+**Found by** a model reviewer of the [proof](../stale-controller-log.md#limits), which does not cover healthy nodes.
 
-**Cause.** The leader confirms a change when it commits. The other nodes receive its position after their next heartbeat, and `PositionWriter` saves it in the background.
+**Cause.** The leader confirmed a change when it committed. The other nodes received its position after their next heartbeat, and saved it in the background.
 
-**Fix, not built.** The leader can confirm a change after the running nodes have synced its position. Each administrative request then waits for the slowest of them, or for a timeout.
+**Fix.** `PositionBarrier` holds the reply until every live node has synced a later position. Concurrent changes share a round. A node that needs over 500 ms is not awaited
+again until it has answered, so a hung disk delays one round. Waiting for a majority was rejected, since any node can be the only witness.
 
-**Test.** `RollbackEvidenceTest.oldLogListsNoStreamsIfThePowerCutFollowsTheCreationAtOnce` is expected to fail.
+Extents and session epochs do not wait, since they are on the path of a failover or a writer's start, and confirm nothing to an operator.
+
+**Cost.** An administrative change takes one more round trip and the slowest node's replacement of a file. While such changes continue, every node syncs that file continuously. Neither was measured.
+
+**Tests.** `RollbackEvidenceTest.oldLogListsNoStreamsIfThePowerCutFollowsTheCreationAtOnce` and `PositionWriterTest`.

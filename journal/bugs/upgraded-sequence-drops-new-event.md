@@ -11,6 +11,9 @@ nothing better is possible. But if the stream retains all events of the key, and
 **Possible fix.** Not built. A writer with the read right looks such an event up in the stream, and fails with `SEQUENCE_REUSED` if it is absent and nothing has expired.
 That reads the key's whole history, since a resend may have another event time. `FormatSampleTest` uses such events to probe the recovered entries, and would expect refusals.
 
+A correct resend would then also need the bucket, and the repeat of a whole file would read the stream once for each lookup.
+Refusing every such event needs no read, but fails the correct resend of each application that has an event in flight at the upgrade.
+
 **Avoidance.** Give new input a new writer id, or continue after the id's last sequence, as the earlier releases required.
 
 **Test.** `UpgradedSequenceTest.storesOrRefusesAValueThatTheStreamHasNeverHad`, an expected failure.
