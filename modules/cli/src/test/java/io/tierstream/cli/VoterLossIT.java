@@ -1,6 +1,5 @@
 package io.tierstream.cli;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.cli.cluster.ClusterSpec;
@@ -10,6 +9,7 @@ import io.tierstream.cli.cluster.ManagedProcess;
 import io.tierstream.cli.cluster.Polling;
 import io.tierstream.client.TierstreamClient;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -125,7 +125,8 @@ class VoterLossIT {
         }
         launchNodes(1, 2);
         waitForStatus("until voters [3] answer");
-        assertThat(commands.runFailingCommand(2, "cluster declare-lost 3 --timeout 60s")).contains("old copy");
+        assertThat(commands.runFailingCommand(2, "cluster declare-lost 3 --timeout 60s"))
+                .contains("old copy");
 
         launchNodes(3);
 

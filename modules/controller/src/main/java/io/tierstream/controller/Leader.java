@@ -320,8 +320,10 @@ final class Leader {
     private void truncateStream(TruncateStream request, Consumer<Message> reply) {
         long streamId = request.streamId();
         StreamState stream = state.getStreams().getStream(request.name(), streamId);
-        if (request.timeVersion() != 0 && request.timeVersion() != state.getTime().time().version()) {
-            throw new TierstreamException(ErrorCode.FENCED, "the cluster time has been set since timeVersion=" + request.timeVersion());
+        if (request.timeVersion() != 0
+                && request.timeVersion() != state.getTime().time().version()) {
+            throw new TierstreamException(
+                    ErrorCode.FENCED, "the cluster time has been set since timeVersion=" + request.timeVersion());
         }
         retention.truncateStream(
                 stream,

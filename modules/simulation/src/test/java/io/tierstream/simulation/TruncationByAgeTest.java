@@ -2,17 +2,18 @@ package io.tierstream.simulation;
 
 import static io.tierstream.simulation.ScriptedCluster.STREAM_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.protocol.message.ClockMessage.ClusterTimeReading;
+import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import io.tierstream.protocol.message.Message.Response;
-import io.tierstream.protocol.message.ClockMessage.ClusterTimeReading;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 
 /** No stream has a retention, whose polls would keep the containers' append times from following the cluster time back. */
 class TruncationByAgeTest {

@@ -194,7 +194,8 @@ public final class AdminOperations {
         return fetchReading(age)
                 .thenCompose(reading -> removeEvents(
                                 layout,
-                                new TruncateStream(stream.name(), stream.streamId(), reading.timeMicros(), reading.timeVersion()))
+                                new TruncateStream(
+                                        stream.name(), stream.streamId(), reading.timeMicros(), reading.timeVersion()))
                         .thenApply(ignored -> toInstant(reading)))
                 .exceptionallyCompose(error -> Failures.unwrapError(error).getCode() == ErrorCode.FENCED
                         ? truncateByAge(layout, age)

@@ -111,6 +111,7 @@ final class RestoreAudit {
                 completeBefore,
                 streams,
                 result.omittedStreamNames(),
-                new MissingChunks(missingEventCount, List.copyOf(missingKeys)), result.missingContainerIds());
+                new MissingChunks(missingEventCount, List.copyOf(missingKeys)),
+                result.missingContainerIds());
     }
 }

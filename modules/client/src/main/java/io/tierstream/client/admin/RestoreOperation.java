@@ -1,6 +1,5 @@
 package io.tierstream.client.admin;
 
-import java.util.stream.IntStream;
 import io.tierstream.client.RestoreResult;
 import io.tierstream.client.RestoreResult.RestoredStream;
 import io.tierstream.client.cluster.ClusterClient;
@@ -44,6 +43,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -319,7 +319,12 @@ final class RestoreOperation {
                 .filter(id -> !manifestContainerIds.contains(id))
                 .boxed()
                 .toList();
-        return new RestoreResult(completeBefore, List.copyOf(restoredStreams.values()), List.copyOf(omittedNames), new RestoreResult.MissingChunks(0, List.of()), missingIds);
+        return new RestoreResult(
+                completeBefore,
+                List.copyOf(restoredStreams.values()),
+                List.copyOf(omittedNames),
+                new RestoreResult.MissingChunks(0, List.of()),
+                missingIds);
     }
 
     private static Instant convertTime(long timeMicros) {

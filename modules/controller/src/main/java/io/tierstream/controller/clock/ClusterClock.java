@@ -118,7 +118,8 @@ public final class ClusterClock {
         return new ClusterTimeReading(
                 ageMicros > 0
                         ? computeAgeCutoff(ageMicros)
-                        : ClockMessage.selectTime(loop.getWallTimeMicros(), getTimeMicros()) - ageMicros, state.getTime().time().version());
+                        : ClockMessage.selectTime(loop.getWallTimeMicros(), getTimeMicros()) - ageMicros,
+                state.getTime().time().version());
     }
 
     public ClockSample handleReport(ReportClock report) {

@@ -1,7 +1,7 @@
 package io.tierstream.store.catalog;
 
-import io.tierstream.protocol.codec.Since;
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.store.index.BucketClient;
@@ -22,7 +22,11 @@ import java.util.concurrent.CompletableFuture;
  * @param completeBeforeMicros every event that the container had accepted with an earlier append time is tiered
  * @param containerCount that of the cluster, by which a restore notices a container without any object; 0 if unknown
  */
-public record CatalogManifest(int containerId, long completeBeforeMicros, Checkpoint checkpoint, @Since(4) int containerCount) {
+public record CatalogManifest(
+        int containerId,
+        long completeBeforeMicros,
+        Checkpoint checkpoint,
+        @Since(4) int containerCount) {
     private static final int MAX_READ_ATTEMPTS = 5;
 
     /** Format version 3 has stored such objects beside the manifests. */

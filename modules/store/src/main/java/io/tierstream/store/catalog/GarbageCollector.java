@@ -117,7 +117,8 @@ final class GarbageCollector {
                 .reduce(context.container().clock().getTimeMicros(), Math::min);
         Checkpoint checkpoint =
                 context.getState().createCheckpoint(context.getLoop().getNanos());
-        var manifest = new CatalogManifest(context.keys().getContainerId(), completeBeforeMicros, checkpoint, fence.getContainerCount());
+        var manifest = new CatalogManifest(
+                context.keys().getContainerId(), completeBeforeMicros, checkpoint, fence.getContainerCount());
         // A container that is restored from this manifest requires these objects.
         Set<String> lastExtraKeys =
                 Set.copyOf(context.getCatalogState().getLastExtraKeys().values());

@@ -84,7 +84,10 @@ public final class HistoryGenerator {
                 StreamSnapshot.class, checkpoint.streams().getFirst().snapshot().getArray());
         var generator = new HistoryGenerator(stream, startMicros, endMicros, seekMicros);
         var replacement = new CatalogManifest(
-                manifest.containerId(), manifest.completeBeforeMicros(), generator.createCheckpoint(checkpoint), manifest.containerCount());
+                manifest.containerId(),
+                manifest.completeBeforeMicros(),
+                generator.createCheckpoint(checkpoint),
+                manifest.containerCount());
         generator.objects.put(manifestKey, FrameCodec.encodeFrame(CatalogManifest.class, replacement));
         return generator.objects;
     }

@@ -98,7 +98,10 @@ public final class OfflineManifests {
                 snapshot.logEndIndex(),
                 snapshot.completeBeforeMicros());
         var manifest = new CatalogManifest(
-                containerId, snapshot.completeBeforeMicros(), snapshot.state().createCheckpoint(nowNanos), containerCount);
+                containerId,
+                snapshot.completeBeforeMicros(),
+                snapshot.state().createCheckpoint(nowNanos),
+                containerCount);
         return checkNewestKey()
                 .thenCompose(_ -> bucket.runOnWorker(() -> FrameCodec.encodeFrame(CatalogManifest.class, manifest)))
                 .thenCompose(content -> bucket.writeObject(key, content))

@@ -99,10 +99,15 @@ final class BucketTakeover {
         return checkOwnerRecords(owner)
                 .thenCompose(_ -> CatalogManifest.readAllNewest(bucket))
                 .thenCompose(manifests -> {
-                    int containerCount = manifests.stream().mapToInt(CatalogManifest::containerCount).reduce(0, Math::max);
+                    int containerCount = manifests.stream()
+                            .mapToInt(CatalogManifest::containerCount)
+                            .reduce(0, Math::max);
                     return checkContainers(manifests.stream().map(CatalogManifest::containerId))
-                            .thenCompose(containerIds -> (resumed ? CompletableFuture.completedFuture(owner) : createOwner(owner, true))
-                                    .thenCompose(claim -> completeClaim(checkOwnership(claim), containerIds, containerCount)));
+                            .thenCompose(containerIds -> (resumed
+                                            ? CompletableFuture.completedFuture(owner)
+                                            : createOwner(owner, true))
+                                    .thenCompose(claim ->
+                                            completeClaim(checkOwnership(claim), containerIds, containerCount)));
                 });
     }
 
