@@ -46,6 +46,8 @@ import org.jspecify.annotations.Nullable;
 public final class NodeAssembly {
     static final String HISTORY_LOOP_NAME = "history";
 
+    static final String JOURNAL_LOOP_NAME = "journal";
+
     private final NodeSpec spec;
     private final NodeResources resources;
     private final Listener listener;
@@ -251,7 +253,7 @@ public final class NodeAssembly {
         if (hasRole(Role.JOURNAL)) {
             Disk disk = requireNonNull(resources.disk(), "the journal role needs a disk");
             replica = new LoopConfined<>(
-                    createLoop("journal"),
+                    createLoop(JOURNAL_LOOP_NAME),
                     loop -> new ReplicaSupervisor(
                             loop,
                             spec.self(),

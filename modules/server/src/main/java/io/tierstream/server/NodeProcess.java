@@ -36,6 +36,7 @@ import io.tierstream.server.objectstore.BucketSet;
 import io.tierstream.server.objectstore.S3ObjectStore;
 import io.tierstream.server.objectstore.S3Settings;
 import io.tierstream.server.objectstore.SecurityModeGuard;
+import io.tierstream.server.objectstore.TimeSlice;
 import io.tierstream.text.Units;
 import java.io.IOException;
 import java.net.URI;
@@ -149,6 +150,8 @@ public final class NodeProcess implements AutoCloseable {
      */
     public static void runUntilTerminated(NodeConfig config, CompletableFuture<?> warmUp) {
         AddressSpaceHolder.startProcess();
+        TimeSlice.SHORTEST.applyToCollector();
+        TimeSlice.SHORT.applyToCurrentThread();
         NodeProcess node = start(config, NodeProcess::haltOnError);
         node.assembly.setWarmingUp(true);
         warmUp.whenComplete((_, _) -> node.assembly.setWarmingUp(false));
@@ -266,9 +269,14 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     private static EventLoop createLoop(NettyRuntime runtime, String name) {
-        return name.equals(NodeAssembly.HISTORY_LOOP_NAME)
-                ? createBackgroundLoop(runtime, name)
-                : runtime.createLoop(name);
+        if (name.equals(NodeAssembly.HISTORY_LOOP_NAME)) {
+            return createBackgroundLoop(runtime, name);
+        }
+        EventLoop loop = runtime.createLoop(name);
+        if (name.equals(NodeAssembly.JOURNAL_LOOP_NAME)) {
+            loop.execute(TimeSlice.SHORTEST::applyToCurrentThread); // It starts the disk's threads.
+        }
+        return loop;
     }
 
     private static EventLoop createBackgroundLoop(NettyRuntime runtime, String name) {
