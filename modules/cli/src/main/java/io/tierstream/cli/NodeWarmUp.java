@@ -1,7 +1,5 @@
 package io.tierstream.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tierstream.client.ClientOptions;
 import io.tierstream.client.EventReader;
 import io.tierstream.client.EventWriter;
@@ -18,7 +16,6 @@ import io.tierstream.server.scratch.ScratchCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -49,9 +46,6 @@ final class NodeWarmUp {
     private static final int WRITER_COUNT = 16;
 
     private static final int EVENTS_PER_ROUND = 4_000;
-    private static final int EVENT_BYTES = 1024;
-    private static final int VALUE_COUNT = 64;
-    private static final int NUMBERS_PER_VALUE = 50;
 
     /** Small, since the code that runs once for each request and log entry needs many calls too. */
     private static final int EVENTS_PER_REQUEST = 4;
@@ -79,9 +73,11 @@ final class NodeWarmUp {
         }
         return startThread("load", () -> {
             runRounds(NodeWarmUp::logFailure);
+            CompletableFuture<?> ingest = startThread("ingest", () -> IngestWarmUp.runLoad(NodeWarmUp::logFailure));
             if (kafkaEnabled) {
                 runKafkaRound(NodeWarmUp::logFailure);
             }
+            ingest.join();
         });
     }
 
@@ -180,28 +176,13 @@ final class NodeWarmUp {
     }
 
     /** Every round starts with the same request of each writer, which is then a duplicate, as after a failover. */
-    /** Returns JSON with each kind of template field and a few other values, so that training and both codecs run. */
-    private static List<byte[]> createValues(SplittableRandom random) {
-        List<byte[]> values = new ArrayList<>(List.of(new byte[EVENT_BYTES]));
-        while (values.size() < VALUE_COUNT) {
-            var json = new StringBuilder("{\"id\":\"" + Long.toHexString(random.nextLong()) + "\",\"valid\":");
-            json.append(random.nextBoolean()).append(",\"text\":\"").append("x".repeat(random.nextInt(20)));
-            json.append("\",\"time_of_the_first_reading\":").append(random.nextLong());
-            for (int index = 0; index < NUMBERS_PER_VALUE; index++) {
-                json.append(",\"reading_").append(index).append("\":").append(random.nextInt(10_000));
-            }
-            values.add(json.append('}').toString().getBytes(UTF_8));
-        }
-        return values;
-    }
-
     private static long appendAndRead(TierstreamClient client, List<Bytes> keys, int roundIndex) {
         WriterOptions options = WriterOptions.DEFAULT.withDedicatedConnections(true);
         List<EventWriter> writers = IntStream.range(0, WRITER_COUNT)
                 .mapToObj(index -> client.createWriter(STREAM_NAME, options.withCallerSequences("writer-" + index)))
                 .toList();
         var random = new SplittableRandom(0);
-        List<byte[]> values = createValues(random);
+        List<byte[]> values = IngestWarmUp.createValues(random);
         long readCount = 0;
         try (EventReader reader = client.createReader(
                 STREAM_NAME, ReaderOptions.DEFAULT.withFromTail().withFollow(true))) {

@@ -16,6 +16,15 @@ class NodeWarmUpTest {
     }
 
     @Test
+    void appendsAndReadsAcrossSplits() throws IOException {
+        List<Throwable> errors = new CopyOnWriteArrayList<>();
+
+        assertThat(IngestWarmUp.runLoad(errors::add)).isPositive();
+
+        assertThat(errors).isEmpty();
+    }
+
+    @Test
     void writesATableOfMergedChunks() throws IOException {
         List<Throwable> errors = new CopyOnWriteArrayList<>();
 

@@ -56,7 +56,8 @@ record StatusBuilder(ClusterState cluster, FailureDetector detector, HealthTrack
                 cluster.countUnderReplicatedExtents(),
                 awaited,
                 cluster.describeDrains(statuses),
-                problems);
+                problems,
+                detector.listWarmingUpNodeIds(cluster.getView()));
     }
 
     /** A node that an operator has drained or declared lost may be stopped, unless it is a voter or a suspended one. */

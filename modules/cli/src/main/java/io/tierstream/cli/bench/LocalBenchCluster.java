@@ -46,8 +46,9 @@ public final class LocalBenchCluster implements BenchCluster {
             }
             Map<String, String> allSettings = new TreeMap<>(settings);
             allSettings.putAll(overrides);
-            return new LocalBenchCluster(
-                    TemporaryCluster.start(directory, objectStoreDirectory, nodeCount, allSettings));
+            var temporary = TemporaryCluster.start(directory, objectStoreDirectory, nodeCount, allSettings);
+            temporary.getCluster().waitUntilWarmedUp();
+            return new LocalBenchCluster(temporary);
         }
     }
 

@@ -233,6 +233,17 @@ public final class LocalCluster {
         nodes.add(new ManagedProcess(directory, "node-" + nodeId, arguments, spec.getNodePorts(nodeId)));
     }
 
+    /** Returns when no node runs the load of its warm-up, which may outlast the start, or after a timeout. */
+    public void waitUntilWarmedUp() throws IOException {
+        try (var probe = new ClusterProbe(getEndpoints(), findNodeCredentials())) {
+            var _ = Polling.waitUntil(
+                    () -> probe.fetchStatus(PROBE_TIMEOUT)
+                            .filter(status -> status.warmingUpNodeIds().isEmpty())
+                            .isPresent(),
+                    START_TIMEOUT);
+        }
+    }
+
     private void validateSettings() {
         for (int nodeId : spec.getNodeIds()) {
             int replicationFactor = getNodeConfig(nodeId).getValue(Settings.REPLICATION_FACTOR);

@@ -195,6 +195,13 @@ public final class FailureDetector {
                         && status.ready());
     }
 
+    public List<Integer> listWarmingUpNodeIds(ClusterView view) {
+        return selectLiveSessions(view).values().stream()
+                .filter(session -> session.heartbeat.warmingUp())
+                .map(session -> session.getNode().nodeId())
+                .toList();
+    }
+
     /** Unlike {@link #isAlive}, also counts a voter that has not caught up. */
     public boolean hasLiveSession(int nodeId) {
         return sessions.values().stream().anyMatch(session -> session.getNode().nodeId() == nodeId && isLive(session));

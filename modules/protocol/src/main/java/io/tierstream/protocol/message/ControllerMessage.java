@@ -1,5 +1,6 @@
 package io.tierstream.protocol.message;
 
+import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
@@ -137,6 +138,7 @@ public sealed interface ControllerMessage extends Message {
      * @param containers the latest report of each current owner
      * @param underReplicatedExtentCount extents with fewer live, verified replicas than their replication factor
      * @param awaited what keeps the controller from electing a leader, and the command that resolves it; usually empty
+     * @param warmingUpNodeIds the nodes that serve, but still run the load of {@code store.warm-up}
      */
     @TypeId(105)
     record ClusterStatus(
@@ -146,7 +148,8 @@ public sealed interface ControllerMessage extends Message {
             int underReplicatedExtentCount,
             String awaited,
             List<Drain> drains,
-            List<Problem> problems)
+            List<Problem> problems,
+            @Since(value = 4, ignorable = true) List<Integer> warmingUpNodeIds)
             implements ControllerMessage {
         public boolean isHealthy() {
             return problems.isEmpty();
