@@ -32,6 +32,8 @@ Linked templates win on regular JSON, and double the size of JSON that is mostly
 - **The choice is by size, with 12% in favour of templates.** In 15 trainings on different samples, telemetry, `logs` and the transit positions always got
   templates, and protocol buffers never. The first dictionary comes from 64 values in 11 to 15 ms, and the next check retrains on 256, which finds rare members.
   After that, training runs when the size rises by 15%, which is checked each second or each 16 MiB sent. A string with more than nine digits is never a constant, or the present second would become one.
+- **A new container starts from its writers' dictionary.** Each used to offer its own, so the writers of one stream changed theirs 12 times in a ramp of 8 s.
+  zstd's training is skipped once templates beat the joined samples under zstd; its page faults had been 14% of the tiering threads in one profile.
 - **A writer no longer stops packing at 100 MB/s.** A backlog was then sent plain, and cost both sides more. One thread that loads irregular values is now
   bound by zstd, at about 250 MB/s.
 - **A node's warm-up appends JSON.** The first training in a JVM took 270 to 900 ms on the busy machine.

@@ -238,6 +238,20 @@ class DictionaryTest extends StoreFixture {
         assertThat(writer.received.getMessages(DictionaryOffered.class)).hasSize(2);
     }
 
+    @Test
+    void offersTheDictionaryThatAWriterAlreadyUsesIfItIsAsGood() {
+        TestConnection writer = openWriter(SESSION, DICTIONARY);
+        for (int attempt = 1; attempt <= 80; attempt++) {
+            writer.send(
+                    new Append(encodeBatch(ROOT, attempt, attempt * EVENT_COUNT, TEMPLATE, DICTIONARY)),
+                    Duration.ofMillis(10));
+        }
+
+        assertThat(writer.received.getMessages(DictionaryOffered.class))
+                .extracting(DictionaryOffered::dictionary)
+                .containsExactly(DICTIONARY);
+    }
+
     private TestConnection openWriter(WriterSession session, Bytes dictionary) {
         TestConnection writer = connect().openWriter(session);
         writer.send(new SetDictionary(0, dictionary));

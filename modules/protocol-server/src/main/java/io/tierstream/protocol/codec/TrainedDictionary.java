@@ -1,12 +1,13 @@
 package io.tierstream.protocol.codec;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.template.TemplateTrainer;
 import java.io.ByteArrayOutputStream;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,8 @@ public record TrainedDictionary(Bytes content, double cost, int sampleCount) {
                 && measureCost(current.content, samples) <= current.cost * SIGNIFICANT_FACTOR) {
             return current;
         }
-        if (!isCompressible(samples)) {
+        double joinedFraction = measureJoinedFraction(samples);
+        if (joinedFraction > PackedValue.MAX_USEFUL_FRACTION) {
             return null;
         }
         List<byte[]> tests = samples.subList(0, samples.size() / TEST_SAMPLE_DIVISOR);
@@ -56,43 +58,51 @@ public record TrainedDictionary(Bytes content, double cost, int sampleCount) {
             best = cost <= requiredCost ? new TrainedDictionary(current.content, cost, samples.size()) : null;
             requiredCost = Math.min(requiredCost, cost / MIN_GAIN_FACTOR);
         }
-        for (Bytes content : trainCandidates(samples.subList(tests.size(), samples.size()))) {
-            double cost = measureCost(content, tests);
-            if (cost <= requiredCost) {
+        List<byte[]> examples = samples.subList(tests.size(), samples.size());
+        List<Supplier<@Nullable Bytes>> trainers = List.of(
+                () -> TemplateTrainer.trainTemplates(examples, PackedValue.MAX_DICTIONARY_BYTES), () -> trainZstd(examples));
+        for (Supplier<@Nullable Bytes> trainer : trainers) {
+            Bytes content = trainer.get();
+            double cost = content == null ? Double.MAX_VALUE : measureCost(content, tests);
+            if (content != null && cost <= requiredCost) {
                 best = new TrainedDictionary(content, cost, samples.size());
                 requiredCost = cost;
+            }
+            if (requiredCost <= joinedFraction) {
+                break; // zstd's training maps megabytes, and its single values would not be shorter than the joined ones.
             }
         }
         return best;
     }
 
-    private static boolean isCompressible(List<byte[]> samples) {
-        var joined = new ByteArrayOutputStream();
-        samples.forEach(joined::writeBytes);
-        return Zstd.compress(joined.toByteArray(), PackedValue.LEVEL).length
-                <= joined.size() * PackedValue.MAX_USEFUL_FRACTION;
+    /** Returns a writer's untrusted dictionary, which {@link #chooseDictionary} keeps unless it trains a better one. */
+    public static TrainedDictionary adoptDictionary(Bytes content) {
+        return new TrainedDictionary(content, 0, 0);
     }
 
-    private static List<Bytes> trainCandidates(List<byte[]> samples) {
-        List<Bytes> candidates = new ArrayList<>();
+    private static double measureJoinedFraction(List<byte[]> samples) {
+        var joined = new ByteArrayOutputStream();
+        samples.forEach(joined::writeBytes);
+        return (double) Zstd.compress(joined.toByteArray(), PackedValue.LEVEL).length / joined.size();
+    }
+
+    private static @Nullable Bytes trainZstd(List<byte[]> samples) {
         byte[] buffer = new byte[ZSTD_CONTENT_BYTES];
         byte[][] zstdSamples = samples.stream().limit(MAX_ZSTD_SAMPLE_COUNT).toArray(byte[][]::new);
         long length = Zstd.trainFromBuffer(zstdSamples, buffer, false, PackedValue.LEVEL);
-        if (!Zstd.isError(length)) {
-            candidates.add(Bytes.copyOf(buffer, (int) length));
-        }
-        Bytes templates = TemplateTrainer.trainTemplates(samples, PackedValue.MAX_DICTIONARY_BYTES);
-        if (templates != null) {
-            candidates.add(templates);
-        }
-        return candidates;
+        return Zstd.isError(length) ? null : Bytes.copyOf(buffer, (int) length);
     }
 
     private static double measureCost(Bytes content, List<byte[]> samples) {
         double packedCost = 0;
         long plainBytes = 0;
         for (byte[] sample : samples) {
-            byte[] packed = PackedValue.packValue(content, sample);
+            byte[] packed;
+            try {
+                packed = PackedValue.packValue(content, sample);
+            } catch (ZstdException exception) {
+                return Double.MAX_VALUE; // An adopted dictionary is malformed.
+            }
             boolean templateFrame = PackedValue.isTemplateFrame(Unpooled.wrappedBuffer(packed), 0);
             packedCost += packed.length * (templateFrame ? TEMPLATE_BYTE_COST : 1);
             plainBytes += sample.length;

@@ -11,6 +11,7 @@ import io.tierstream.protocol.codec.TrainedDictionary;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -53,6 +54,16 @@ class PackedValueTest {
         byte[] changedValue = generateReadings("gauge").getBytes(UTF_8);
         assertThat(isTemplateFrame(second.content(), changedValue)).isFalse();
         assertThat(isTemplateFrame(third.content(), changedValue)).isTrue();
+    }
+
+    @Test
+    void replacesAnAdoptedDictionaryThatIsMalformed() {
+        Bytes malformed = Bytes.wrap(HexFormat.of().parseHex("37a430ec" + "ff".repeat(200)));
+
+        TrainedDictionary chosen = TrainedDictionary.chooseDictionary(
+                TrainedDictionary.adoptDictionary(malformed), createSamples(64, () -> generateReadings("sensor")));
+
+        assertThat(Templates.isTemplates(chosen.content())).isTrue();
     }
 
     @Test

@@ -119,7 +119,7 @@ final class DictionaryTrainer {
         if (isCheckDue(scope, nowNanos)) {
             int recordIndex = recordsIndex;
             for (int count = 0; count < MAX_SAMPLES_PER_BATCH && recordIndex < endIndex && !scope.checking; count++) {
-                addSample(scope, copyValue(batches, recordIndex, dictionary));
+                addSample(scope, copyValue(batches, recordIndex, dictionary), dictionary);
                 recordIndex += EventRecord.getLength(batches, recordIndex);
             }
         }
@@ -174,7 +174,8 @@ final class DictionaryTrainer {
         return ByteBufUtil.getBytes(batches, valueIndex, PackedValue.isPackable(valueLength) ? valueLength : 0);
     }
 
-    private void addSample(Scope scope, byte[] value) {
+    /** A scope without a dictionary starts from its writer's, so that a stream's writers need not change it for each new container. */
+    private void addSample(Scope scope, byte[] value, @Nullable LoggedDictionary writerDictionary) {
         if (!PackedValue.isPackable(value.length)) {
             return;
         }
@@ -183,7 +184,7 @@ final class DictionaryTrainer {
         int requiredCount = scope.dictionary == null ? Math.min(sampleCount, FIRST_SAMPLE_COUNT) : sampleCount;
         if (scope.samples.size() >= (scope.sampleBytes < MAX_SAMPLE_BYTES ? requiredCount : MIN_SAMPLE_COUNT)) {
             List<byte[]> samples = scope.samples;
-            TrainedDictionary current = scope.dictionary;
+            TrainedDictionary current = scope.dictionary == null && writerDictionary != null ? TrainedDictionary.adoptDictionary(writerDictionary.content()) : scope.dictionary;
             scope.samples = new ArrayList<>();
             scope.sampleBytes = 0;
             scope.checking = true;
