@@ -60,7 +60,8 @@ public record TrainedDictionary(Bytes content, double cost, int sampleCount) {
         }
         List<byte[]> examples = samples.subList(tests.size(), samples.size());
         List<Supplier<@Nullable Bytes>> trainers = List.of(
-                () -> TemplateTrainer.trainTemplates(examples, PackedValue.MAX_DICTIONARY_BYTES), () -> trainZstd(examples));
+                () -> TemplateTrainer.trainTemplates(examples, PackedValue.MAX_DICTIONARY_BYTES),
+                () -> trainZstd(examples));
         for (Supplier<@Nullable Bytes> trainer : trainers) {
             Bytes content = trainer.get();
             double cost = content == null ? Double.MAX_VALUE : measureCost(content, tests);
@@ -69,7 +70,8 @@ public record TrainedDictionary(Bytes content, double cost, int sampleCount) {
                 requiredCost = cost;
             }
             if (requiredCost <= joinedFraction) {
-                break; // zstd's training maps megabytes, and its single values would not be shorter than the joined ones.
+                break; // zstd's training maps megabytes, and its single values would not be shorter than the joined
+                // ones.
             }
         }
         return best;

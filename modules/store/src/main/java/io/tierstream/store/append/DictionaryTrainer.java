@@ -184,7 +184,9 @@ final class DictionaryTrainer {
         int requiredCount = scope.dictionary == null ? Math.min(sampleCount, FIRST_SAMPLE_COUNT) : sampleCount;
         if (scope.samples.size() >= (scope.sampleBytes < MAX_SAMPLE_BYTES ? requiredCount : MIN_SAMPLE_COUNT)) {
             List<byte[]> samples = scope.samples;
-            TrainedDictionary current = scope.dictionary == null && writerDictionary != null ? TrainedDictionary.adoptDictionary(writerDictionary.content()) : scope.dictionary;
+            TrainedDictionary current = scope.dictionary == null && writerDictionary != null
+                    ? TrainedDictionary.adoptDictionary(writerDictionary.content())
+                    : scope.dictionary;
             scope.samples = new ArrayList<>();
             scope.sampleBytes = 0;
             scope.checking = true;
