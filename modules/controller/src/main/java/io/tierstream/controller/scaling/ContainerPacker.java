@@ -22,13 +22,16 @@ final class ContainerPacker {
     static final int MAX_SEGMENT_COUNT = 500;
 
     /** A loop is full at this use of a core. */
-    static final int MAX_CPU_PERCENT = 80;
+    static final int MAX_CPU_PERCENT = 85;
 
     /** From this use of a core, a loop may be the cause of late commits. */
     static final int BUSY_CPU_PERCENT = 60;
 
-    /** The use of a core at which a change of the container count aims. */
-    private static final int PREFERRED_CPU_PERCENT = 70;
+    /** The use of a core at which a growth aims. */
+    private static final int GROWN_CPU_PERCENT = 70;
+
+    /** The use of a core that a shrink may cause if CPU is proportional to load. Most of it is spent for each request instead. */
+    private static final int SHRUNK_CPU_PERCENT = 80;
 
     /** Beyond this mean time from arrival to commit, appends miss a p99 of 20 ms. */
     private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(7);
@@ -43,10 +46,10 @@ final class ContainerPacker {
 
     private static final int MIN_CPU_PERCENT = 10;
 
-    /** A growing load is extrapolated by about this time, which covers its detection and the moves. */
+    /** A rising use of CPU is extrapolated by about this time, which covers its detection and the moves. */
     private static final double FORECAST_NANOS = 1e9;
 
-    private static final double MAX_FORECAST_FACTOR = 1.5;
+    private static final double MAX_FORECAST_RISE_PERCENT = 15;
     private static final double MAX_EFFICIENCY_RATIO = 2;
 
     /** One round can be a pause of the collector or the disk. */
@@ -65,7 +68,11 @@ final class ContainerPacker {
     private static final double MIN_EXCHANGE_GAIN = 1.25;
 
     private final long pollIntervalNanos;
-    private double averageLoad;
+
+    /** Moving averages of the sum over the active containers, and of their median. */
+    private double averageCpuPercent;
+
+    private double averageDelayNanos;
     private int busyRoundCount;
     private int lateRoundCount;
     private long sparseNanos;
@@ -151,20 +158,23 @@ final class ContainerPacker {
             return 0;
         }
         double load = computeSum(active, ContainerLoad::getLoad);
-        averageLoad += (load - averageLoad) * SegmentHistory.computeWeight(pollIntervalNanos, FORECAST_NANOS);
         double cpuPercent = computeSum(active, container -> container.cpuPercent);
-        double forecastCpuPercent =
-                cpuPercent * (load > averageLoad ? Math.min(load / averageLoad, MAX_FORECAST_FACTOR) : 1);
         long delayNanos = findMedianDelayNanos(active);
+        double weight = SegmentHistory.computeWeight(pollIntervalNanos, FORECAST_NANOS);
+        averageCpuPercent += (cpuPercent - averageCpuPercent) * weight;
+        averageDelayNanos += (Math.min(delayNanos, 2 * MAX_DELAY_NANOS) - averageDelayNanos) * weight;
+        double forecastCpuPercent =
+                cpuPercent + Math.clamp(cpuPercent - averageCpuPercent, 0, MAX_FORECAST_RISE_PERCENT * count);
+        boolean loaded = load > MIN_LOAD * count;
         busyRoundCount = forecastCpuPercent > MAX_CPU_PERCENT * count ? busyRoundCount + 1 : 0;
-        lateRoundCount = delayNanos > MAX_DELAY_NANOS && load > MIN_LOAD * count ? lateRoundCount + 1 : 0;
-        int cpuCount = (int) Math.ceil(forecastCpuPercent / PREFERRED_CPU_PERCENT);
+        lateRoundCount = loaded && delayNanos > MAX_DELAY_NANOS ? lateRoundCount + 1 : 0;
         int grownCount = Math.max(
-                busyRoundCount >= BUSY_ROUNDS ? cpuCount : count,
+                busyRoundCount >= BUSY_ROUNDS ? (int) Math.ceil(forecastCpuPercent / GROWN_CPU_PERCENT) : count,
                 lateRoundCount >= LATE_ROUNDS ? count + countReliefContainers(stores, count, cpuPercent) : count);
-        int shrunkCount = Math.max(
-                Math.max(Math.max(minCount, cpuCount), Math.ceilDiv(count, 2)),
-                load > MIN_LOAD * count ? (int) Math.ceil((double) count * delayNanos / PREFERRED_DELAY_NANOS) : 0);
+        double neededCount = Math.max(
+                Math.max(count / 2.0, averageCpuPercent / SHRUNK_CPU_PERCENT),
+                loaded ? count * averageDelayNanos / PREFERRED_DELAY_NANOS : 0);
+        int shrunkCount = Math.max(minCount, (int) Math.ceil(neededCount));
         sparseNanos = shrunkCount < count ? sparseNanos + pollIntervalNanos : 0;
         nanosSinceShrink += pollIntervalNanos;
         int nextCount = count;
@@ -236,12 +246,13 @@ final class ContainerPacker {
                 .toList();
     }
 
-    /** Among equals, returns the store with the least load, which is the cheapest to move. */
+    /** Among equals, returns a store with little load, or else the last, so that those that were activated first keep running. */
     private static Store findFullestStore(List<Store> stores) {
+        double maxLoad = stores.stream().mapToDouble(Store::getLoad).max().orElseThrow();
         return Collections.max(
                 stores.reversed(),
                 Comparator.<Store>comparingDouble(store -> computeFill(store, 0))
-                        .thenComparingDouble(store -> -store.getLoad()));
+                        .thenComparing(store -> store.getLoad() < maxLoad / 2));
     }
 
     private static double computeFill(Store store, int addedCount) {
