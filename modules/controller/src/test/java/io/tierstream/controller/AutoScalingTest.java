@@ -99,9 +99,24 @@ class AutoScalingTest {
     }
 
     @Test
+    void loopThatIsFullAtAnEqualShareGetsLess() {
+        cluster.createStream("fleet");
+        setUniformLoad("region", 5000, 420e6);
+        runForSeconds(10);
+        int costlyId = getLayout().segments().getFirst().containerId();
+
+        containers.cpuPercent = id -> (int) (containers.getLoad(id) / (id == costlyId ? 1_400_000 : 3_500_000));
+        runForSeconds(5);
+
+        assertThat(getUsedContainerIds()).hasSize(3).allMatch(id -> containers.cpuPercent.applyAsInt(id) < 75);
+        runForSeconds(20);
+        assertLayoutStaysFor(60);
+    }
+
+    @Test
     void spreadsAHighLoadOverAllContainers() {
         cluster.createStream("fleet");
-        setUniformLoad("region", 20_000, 1300e6);
+        setUniformLoad("region", 20_000, 1600e6);
         runForSeconds(15);
 
         assertThat(getUsedContainerIds()).hasSameSizeAs(cluster.getView().containers());
@@ -248,7 +263,7 @@ class AutoScalingTest {
     void loadMovesToAddedStoreWithoutChangingBoundaries() {
         cluster.createStream("fleet");
         setUniformLoad("region", 5000, 120e6);
-        containers.cpuPercent = containerId -> (int) (containers.getLoad(containerId) / 500_000);
+        containers.cpuPercent = containerId -> (int) (containers.getLoad(containerId) / 450_000);
         runForSeconds(10);
         List<String> starts = getStarts(getLayout());
         cluster.startNode(4);

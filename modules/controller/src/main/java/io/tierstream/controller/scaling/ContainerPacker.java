@@ -50,7 +50,8 @@ final class ContainerPacker {
     private static final double FORECAST_NANOS = 1e9;
 
     private static final double MAX_FORECAST_RISE_PERCENT = 15;
-    private static final double MAX_EFFICIENCY_RATIO = 2;
+    private static final double MIN_EFFICIENCY = 0.25;
+    private static final double EFFICIENCY_RISE_PER_ROUND = 0.01;
 
     /** One round can be a pause of the collector or the disk. */
     private static final int BUSY_ROUNDS = 2;
@@ -128,20 +129,22 @@ final class ContainerPacker {
         }
     }
 
-    /** Streams differ in their cost for each byte, and machines in their speed. That matters only once a loop is busy. */
+    /**
+     * Streams differ in their cost for each byte, and machines in their speed, so a loop can be full at an equal share. Only then is
+     * its CPU a measure of its capacity: one with spare time uses it for smaller batches.
+     */
     private static void updateEfficiencies(List<ContainerLoad> active) {
-        List<ContainerLoad> measured = active.stream()
-                .filter(container -> container.averageCpuPercent >= BUSY_CPU_PERCENT / 2.0)
-                .toList();
-        double loadPerPercent = computeSum(measured, container -> container.averageAcceptedLoad)
-                / computeSum(measured, container -> container.averageCpuPercent);
-        if (loadPerPercent > 0
-                && measured.stream().anyMatch(container -> container.averageCpuPercent >= BUSY_CPU_PERCENT)) {
-            for (ContainerLoad container : measured) {
+        double meanCpuPercent = computeSum(active, container -> container.averageCpuPercent) / active.size();
+        double meanLoad = computeSum(active, container -> container.averageAcceptedLoad) / active.size();
+        for (ContainerLoad container : active) {
+            double cpuRatio = container.averageCpuPercent / meanCpuPercent;
+            if (container.averageCpuPercent >= GROWN_CPU_PERCENT
+                    && cpuRatio > Placement.MAX_IMBALANCE_RATIO
+                    && meanLoad > 0) {
                 container.relativeEfficiency = Math.clamp(
-                        container.averageAcceptedLoad / container.averageCpuPercent / loadPerPercent,
-                        1 / MAX_EFFICIENCY_RATIO,
-                        MAX_EFFICIENCY_RATIO);
+                        container.averageAcceptedLoad / meanLoad / cpuRatio, MIN_EFFICIENCY, container.relativeEfficiency);
+            } else if (container.averageCpuPercent < Math.max(meanCpuPercent, BUSY_CPU_PERCENT)) {
+                container.relativeEfficiency = Math.min(1, container.relativeEfficiency + EFFICIENCY_RISE_PER_ROUND);
             }
         }
     }
