@@ -138,7 +138,12 @@ final class LoadBalancer {
 
         /** Moves segments until either container has crossed {@code meanUtilization}. */
         private void transferLoad(ContainerLoad source, ContainerLoad target, double meanUtilization) {
-            for (Candidate candidate : listCandidates(source, target)) {
+            List<Candidate> candidates = listCandidates(source, target);
+            for (Candidate candidate : candidates) {
+                if (candidate.segment.streamId() != candidates.getFirst().segment.streamId()
+                        && !isImbalanced(source, target, 1)) {
+                    return; // The rest is not worth a pause of another stream.
+                }
                 double maxLoad = (source.getUtilization() - target.getUtilization())
                         / (1 / source.getCapacity() + 1 / target.getCapacity());
                 if (candidate.load >= maxLoad * MIN_MOVE_FRACTION
