@@ -8,10 +8,14 @@ import java.util.concurrent.TimeUnit;
 final class LoopProbe {
     private static final long MEAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** The golden section of the interval, whose multiples spread most evenly. */
+    private static final long OFFSET_STEP_NANOS = 61_803_399;
+
     /** The weight of each sample in the moving average. */
     private static final double SAMPLE_WEIGHT = 0.15;
 
     private final EventLoop loop;
+    private long offsetNanos;
     private volatile double delayMicros;
     private volatile boolean closed;
 
@@ -30,9 +34,10 @@ final class LoopProbe {
         closed = true;
     }
 
-    /** The interval is random, so that the samples cannot lock onto a periodic stall. */
+    /** The interval varies, so that the samples cannot lock onto a periodic stall. */
     private void scheduleSample() {
-        long intervalNanos = MEAN_INTERVAL_NANOS / 2 + loop.getRandom().nextLong(MEAN_INTERVAL_NANOS);
+        offsetNanos = (offsetNanos + OFFSET_STEP_NANOS) % MEAN_INTERVAL_NANOS;
+        long intervalNanos = MEAN_INTERVAL_NANOS / 2 + offsetNanos;
         long dueNanos = loop.getNanos() + intervalNanos;
         loop.schedule(intervalNanos, () -> {
             long sampleMicros =
