@@ -142,7 +142,9 @@ final class ContainerPacker {
                     && cpuRatio > Placement.MAX_IMBALANCE_RATIO
                     && meanLoad > 0) {
                 container.relativeEfficiency = Math.clamp(
-                        container.averageAcceptedLoad / meanLoad / cpuRatio, MIN_EFFICIENCY, container.relativeEfficiency);
+                        container.averageAcceptedLoad / meanLoad / cpuRatio,
+                        MIN_EFFICIENCY,
+                        container.relativeEfficiency);
             } else if (container.averageCpuPercent < Math.max(meanCpuPercent, BUSY_CPU_PERCENT)) {
                 container.relativeEfficiency = Math.min(1, container.relativeEfficiency + EFFICIENCY_RISE_PER_ROUND);
             }

@@ -140,7 +140,8 @@ final class LoadBalancer {
         private void transferLoad(ContainerLoad source, ContainerLoad target, double meanUtilization) {
             List<Candidate> candidates = listCandidates(source, target);
             for (Candidate candidate : candidates) {
-                if (candidate.segment.streamId() != candidates.getFirst().segment.streamId()
+                if (candidate.segment.streamId()
+                                != candidates.getFirst().segment.streamId()
                         && !isImbalanced(source, target, 1)) {
                     return; // The rest is not worth a pause of another stream.
                 }

@@ -90,7 +90,8 @@ final class LoadTracker {
                 Overload overload = measureSegment(
                         segment, history, loadsById.get(history.segmentId), report, mayIncludeBacklog, nowNanos);
                 if (overload != null) {
-                    history.recentLoad = Math.max(history.recentLoad, overload.load); // Its successors are placed by it.
+                    history.recentLoad =
+                            Math.max(history.recentLoad, overload.load); // Its successors are placed by it.
                     overloads.add(overload);
                 }
             }
