@@ -71,6 +71,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 
 - [Reader groups](reader-groups.md)
 - [The Kafka listener](kafka.md)
+- [Kafka consumers of streams that scale](kafka-consumers.md)
 - [The cost of an event from a Kafka producer](kafka-throughput.md)
 - [Quotas for Kafka producers](kafka-quotas.md)
 - [The HTTP listener](http.md)

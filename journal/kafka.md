@@ -244,6 +244,8 @@ includes the skipped offsets. The skip now also depends on the cluster; see [tie
 
 ### Ordered and hashed streams
 
+This was the first design. [Kafka consumers](kafka-consumers.md) have since replaced its partition count and its refusals.
+
 Such a stream shows `kafka.keyed-partition-count` partitions, which only spread producers over the nodes. Each record is routed
 by its key, so the stream splits and merges as usual, and a producer's records keep their order for each key. Responses carry
 offset -1. A batch is not atomic: readers can see a part of it before the rest. An idempotent batch takes three round trips to the

@@ -143,6 +143,7 @@
             </activation>
             <properties>
                 <old-netty.version>4.1.118.Final</old-netty.version>
+                <kafka-tools.version>4.4.0</kafka-tools.version>
             </properties>
             <dependencies>
                 <dependency>
@@ -155,6 +156,24 @@
                 <dependency>
                     <groupId>org.duckdb</groupId>
                     <artifactId>duckdb_jdbc</artifactId>
+                    <scope>test</scope>
+                </dependency>
+                <dependency>
+                    <groupId>org.apache.kafka</groupId>
+                    <artifactId>kafka-streams</artifactId>
+                    <version>${kafka-tools.version}</version>
+                    <scope>test</scope>
+                </dependency>
+                <dependency>
+                    <groupId>org.apache.kafka</groupId>
+                    <artifactId>connect-runtime</artifactId>
+                    <version>${kafka-tools.version}</version>
+                    <scope>test</scope>
+                </dependency>
+                <dependency>
+                    <groupId>org.apache.kafka</groupId>
+                    <artifactId>connect-mirror</artifactId>
+                    <version>${kafka-tools.version}</version>
                     <scope>test</scope>
                 </dependency>
             </dependencies>

@@ -1,5 +1,10 @@
 package io.tierstream.cli;
 
+import java.util.concurrent.CompletableFuture;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.cli.cluster.LocalCluster;
@@ -123,7 +128,25 @@ record KafkaClients(String bootstrapServers, Map<String, Object> settings) {
         return events;
     }
 
-    private Map<String, Object> mergeSettings(Map<String, Object> overrides) {
+        static List<String> readCompleteLines(Path path) {
+        try {
+            String text = Files.readString(path);
+            return text.substring(0, text.lastIndexOf('\n') + 1).lines().toList();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    static String describeRecord(ConsumerRecord<String, String> record) {
+        return record.partition() + " " + record.offset() + " " + record.value();
+    }
+
+    static CompletableFuture<Void> runInThread(Runnable task) {
+        return CompletableFuture.runAsync(
+                task, runnable -> Thread.ofPlatform().daemon().start(runnable));
+    }
+
+private Map<String, Object> mergeSettings(Map<String, Object> overrides) {
         Map<String, Object> merged = new HashMap<>(settings);
         merged.put("bootstrap.servers", bootstrapServers);
         merged.putAll(overrides);

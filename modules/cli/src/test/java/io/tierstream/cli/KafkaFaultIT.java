@@ -1,5 +1,8 @@
 package io.tierstream.cli;
 
+import static io.tierstream.cli.KafkaClients.runInThread;
+import static io.tierstream.cli.KafkaClients.readCompleteLines;
+import static io.tierstream.cli.KafkaClients.describeRecord;
 import static io.tierstream.cli.KafkaClients.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -162,7 +165,7 @@ class KafkaFaultIT {
                         .map(event -> new String(event.value(), UTF_8))
                         .toList(),
                 sentCount.get());
-        Set<String> stored = records.stream().map(KafkaFaultIT::describeRecord).collect(Collectors.toSet());
+        Set<String> stored = records.stream().map(KafkaClients::describeRecord).collect(Collectors.toSet());
         assertThat(acknowledged).hasSize(sentCount.get()).allMatch(stored::contains);
         waitUntil("the group's last record", () -> {
             kcatOutputs.forEach(path -> consumed.addAll(readCompleteLines(path)));
@@ -277,23 +280,5 @@ class KafkaFaultIT {
                 kafka.createKcat("-P -E -K : -z zstd -X enable.idempotence=true -X socket.timeout.ms=2000 -t " + topic)
                         .start());
         return processes.getLast();
-    }
-
-    private static List<String> readCompleteLines(Path path) {
-        try {
-            String text = Files.readString(path);
-            return text.substring(0, text.lastIndexOf('\n') + 1).lines().toList();
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
-    }
-
-    private static String describeRecord(ConsumerRecord<String, String> record) {
-        return record.partition() + " " + record.offset() + " " + record.value();
-    }
-
-    private static CompletableFuture<Void> runInThread(Runnable task) {
-        return CompletableFuture.runAsync(
-                task, runnable -> Thread.ofPlatform().daemon().start(runnable));
     }
 }

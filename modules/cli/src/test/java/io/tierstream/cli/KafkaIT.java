@@ -452,15 +452,15 @@ class KafkaIT {
                 var transactional = kafka.createProducer(Map.of("transactional.id", "transaction"));
                 var producer = kafka.createProducer(Map.of());
                 var consumer = kafka.createConsumer(Map.of())) {
-            var compacted = new NewTopic("compacted", 1, (short) 3).configs(Map.of("cleanup.policy", "compact"));
-            assertThatThrownBy(admin.createTopics(List.of(compacted)).all()::get)
-                    .hasMessageContaining("cleanup.policy=compact is not supported");
+            var stamped = new NewTopic("stamped", 1, (short) 3).configs(Map.of("message.timestamp.type", "LogAppendTime"));
+            assertThatThrownBy(admin.createTopics(List.of(stamped)).all()::get)
+                    .hasMessageContaining("message.timestamp.type=LogAppendTime is not supported");
             assertThatThrownBy(() -> createTopic("strict", 1)).hasCauseInstanceOf(TopicExistsException.class);
             assertThatThrownBy(() -> createTopic("wide", 10_001))
                     .hasMessageContaining("partitions=10001 is outside the range [1, 10000]");
             assertThat(admin.listTopics().names().get())
                     .contains("strict", "keyed")
-                    .doesNotContain("compacted");
+                    .doesNotContain("stamped");
             assertThatThrownBy(transactional::initTransactions)
                     .hasStackTraceContaining("does not support transactions");
             assertThatThrownBy(producer.send(new ProducerRecord<>("strict", "k".repeat(1025), ""))::get)

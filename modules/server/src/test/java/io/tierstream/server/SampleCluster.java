@@ -1,5 +1,9 @@
 package io.tierstream.server;
 
+import java.util.HashMap;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
 import static io.tierstream.server.SampleCluster.MAIN_STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -115,7 +119,30 @@ final class SampleCluster implements AutoCloseable {
     }
 
     /** Returns one sorted line for each event of each stream. */
-    List<String> describeEvents() {
+    /** Reads each partition from its earliest to its latest offset, and requires the offsets to be consecutive. */
+List<String> describeKafkaRecords(StreamInfo stream) {
+List<String> lines = new ArrayList<>();
+Map<String, Object> settings = new HashMap<>(getKafkaSettings());
+settings.put("fetch.max.wait.ms", 10);
+try (var consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+for (int index = 0; index < stream.countPartitions(); index++) {
+var partition = new TopicPartition(stream.name(), index);
+long offset = consumer.beginningOffsets(List.of(partition)).get(partition);
+long endOffset = consumer.endOffsets(List.of(partition)).get(partition);
+consumer.assign(List.of(partition));
+consumer.seek(partition, offset);
+while (offset < endOffset) {
+for (var record : consumer.poll(Duration.ofMillis(100))) {
+assertThat(record.offset()).isEqualTo(offset++);
+lines.add("%d %d %s %d".formatted(index, record.offset(), Arrays.toString(record.key()), Arrays.hashCode(record.value())));
+}
+}
+}
+}
+return lines;
+}
+
+List<String> describeEvents() {
         return describeEvents(ReaderOptions.DEFAULT);
     }
 
@@ -183,7 +210,7 @@ final class SampleCluster implements AutoCloseable {
         }
     }
 
-    private static List<String> readEvents(TierstreamClient client, String streamName, ReaderOptions options) {
+    static List<String> readEvents(TierstreamClient client, String streamName, ReaderOptions options) {
         List<String> lines = new ArrayList<>();
         try (EventReader reader = client.createReader(streamName, options)) {
             while (!reader.isEndOfStream()) {

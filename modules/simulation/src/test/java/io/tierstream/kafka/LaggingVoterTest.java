@@ -1,5 +1,6 @@
 package io.tierstream.kafka;
 
+import io.tierstream.kafka.admin.ConfigRequests;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -132,7 +133,7 @@ class LaggingVoterTest {
                         .setConfigurationKeys(List.of("retention.ms"))));
 
         var response = listeners.callListener(
-                LISTENER_WITHOUT_LAYOUT, backend -> new TopicRequests(backend).describeConfigs(request));
+                LISTENER_WITHOUT_LAYOUT, backend -> new ConfigRequests(backend).describeConfigs(request));
         endOutage(listeners);
 
         assertThat(listeners

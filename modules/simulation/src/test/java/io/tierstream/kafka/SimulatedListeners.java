@@ -95,7 +95,7 @@ final class SimulatedListeners {
             var self = new NodeInfo(index + 1, 0, cluster.getAddresses().get(index), "", List.of(), 0, 9092, null);
             readMemories.add(new ReadMemory(64 << 20));
             var loop = new KafkaLoop(
-                    new KafkaConfig(self, "", 1),
+                    new KafkaConfig(self, "", 1, 0),
                     process.createEventLoop(),
                     process.getWorkers(),
                     readMemories.getLast(),

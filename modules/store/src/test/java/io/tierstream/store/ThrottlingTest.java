@@ -1,5 +1,8 @@
 package io.tierstream.store;
 
+import io.tierstream.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import io.tierstream.protocol.message.SegmentMessage.GetTailsAfterTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.AppendMessage.BatchPaced;
@@ -64,7 +67,23 @@ class ThrottlingTest extends StoreFixture {
     }
 
     @Test
-    void delaysWritersBeforeItRefusesThem() {
+void fullJournalLogsBoundsOnAppendTimesAtDoublingIntervals() {
+appendEvents(connect().openWriter(SESSION), 0, 4);
+journal.capacityBytes = 1_000_000;
+journal.freeBytes = 10_000;
+EventLoop loop = world.startProcess("reader").createEventLoop();
+List<Integer> answeredSeconds = new ArrayList<>();
+for (int second = 0; second < 40; second++) {
+world.runFor(Duration.ofSeconds(1));
+if (connect().sendRequest(new GetTailsAfterTime(List.of(ROOT), loop.getWallTimeMicros())) instanceof SegmentTails) {
+answeredSeconds.add(second);
+}
+}
+
+assertThat(answeredSeconds).startsWith(0, 1).hasSizeBetween(5, 7);
+}
+
+@Test void delaysWritersBeforeItRefusesThem() {
         TestConnection writer = connect().openWriter(SESSION);
         journal.capacityBytes = 1_000_000;
         journal.freeBytes = 400_000;

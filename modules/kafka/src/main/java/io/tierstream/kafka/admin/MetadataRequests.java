@@ -1,5 +1,7 @@
 package io.tierstream.kafka.admin;
 
+import io.tierstream.protocol.rpc.ChangeGuard;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.admin.AdminOperations;
@@ -34,7 +36,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopi
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 
-/** Serves Metadata and FindCoordinator. Topics are never created implicitly. */
+/** Serves Metadata and FindCoordinator.  */
 public record MetadataRequests(Backend backend) {
     private static final int MAX_TOPIC_COUNT = 10_000;
     private static final short FIRST_VERSION_WITH_RELIABLE_EPOCHS = 9;
@@ -80,7 +82,7 @@ public record MetadataRequests(Backend backend) {
                 : Futures.collectResults(request.topics().stream()
                         .map(MetadataRequestTopic::name)
                         .distinct()
-                        .map(name -> describeTopic(name, brokers, withEpochs))
+                        .map(name -> describeTopic(name, brokers, withEpochs).thenCompose(topic -> request.allowAutoTopicCreation() ? createIfMissing(topic, brokers, withEpochs) : completedFuture(topic)))
                         .toList());
         return topics.thenApply(results -> {
             if (brokers.nodes().isEmpty()) {
@@ -136,7 +138,16 @@ public record MetadataRequests(Backend backend) {
                         .setPort(node.kafkaPort());
     }
 
-    private CompletableFuture<MetadataResponseTopic> describeStream(
+    /** Another client can create the topic first, so the second lookup decides. */
+private CompletableFuture<MetadataResponseTopic> createIfMissing(MetadataResponseTopic topic, Brokers brokers, boolean withEpochs) {
+if (topic.errorCode() != Errors.UNKNOWN_TOPIC_OR_PARTITION.code() || backend.getConfig().automaticPartitionCount() == 0) {
+return completedFuture(topic);
+}
+return new TopicRequests(backend).createTopic(new CreatableTopic().setName(topic.name()).setNumPartitions(-1), false, ChangeGuard.NONE)
+.handle((_, _) -> topic.name()).thenCompose(name -> describeTopic(name, brokers, withEpochs));
+}
+
+private CompletableFuture<MetadataResponseTopic> describeStream(
             StreamInfo stream, Brokers brokers, boolean withEpochs) {
         return stream.config().isPartitioned()
                 ? describeTopic(stream.name(), brokers, withEpochs)

@@ -1,5 +1,8 @@
 package io.tierstream.kafka.connection;
 
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import io.tierstream.kafka.admin.ConfigRequests;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -539,7 +542,9 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 new MetadataRequests(getBackend()).findCoordinator(data, clientKind);
             case CreateTopicsRequestData data -> new TopicRequests(getBackend()).createTopics(data, createGuard());
             case DeleteTopicsRequestData data -> new TopicRequests(getBackend()).deleteTopics(data, createGuard());
-            case DescribeConfigsRequestData data -> new TopicRequests(getBackend()).describeConfigs(data);
+            case DescribeConfigsRequestData data -> new ConfigRequests(getBackend()).describeConfigs(data);
+case AlterConfigsRequestData data -> new ConfigRequests(getBackend()).alterConfigs(data, createGuard());
+case IncrementalAlterConfigsRequestData data -> new ConfigRequests(getBackend()).alterConfigsIncrementally(data, createGuard());
             default ->
                 groups.submitRequest(
                         getSession(),

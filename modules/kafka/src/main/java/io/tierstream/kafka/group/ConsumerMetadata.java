@@ -1,5 +1,7 @@
 package io.tierstream.kafka.group;
 
+import org.apache.kafka.common.protocol.Errors;
+import java.util.function.Predicate;
 import io.tierstream.client.kafka.GroupSnapshot;
 import io.tierstream.client.kafka.GroupSnapshot.MemberSnapshot;
 import java.nio.ByteBuffer;
@@ -51,7 +53,16 @@ final class ConsumerMetadata {
         return countsByTopic;
     }
 
-    private static Set<String> parseTopics(byte[] subscription) {
+    /** Returns whether a member may read a topic. Throws {@code NON_EMPTY_GROUP} if the members are not consumers. */
+static Predicate<String> createSubscriptionTest(GroupSnapshot group) {
+if (!group.members().isEmpty() && !group.protocolType().equals(ConsumerProtocol.PROTOCOL_TYPE)) {
+throw Errors.NON_EMPTY_GROUP.exception();
+}
+Set<String> topics = countAssignedPartitions(group).keySet();
+return topic -> topics.contains(topic) || (topics.isEmpty() && !group.members().isEmpty());
+}
+
+private static Set<String> parseTopics(byte[] subscription) {
         return Set.copyOf(ConsumerProtocol.deserializeSubscription(ByteBuffer.wrap(subscription))
                 .topics());
     }

@@ -146,7 +146,13 @@ public final class GroupCoordinator {
             return updateTable(requester, offsets);
         }
 
-        /** At most once an hour, removes the keys that {@code search} finds, unless they are stored again meanwhile. */
+        /** {@code keys} need not exist. */
+CompletableFuture<Void> removeOffsets(Backend requester, List<String> keys) {
+List<TableEntry> removals = keys.stream().filter(offsetKeys::remove).map(key -> new TableEntry(key, null)).toList();
+return removals.isEmpty() ? CompletableFuture.completedFuture(null) : updateTable(requester, removals);
+}
+
+/** At most once an hour, removes the keys that {@code search} finds, unless they are stored again meanwhile. */
         void removeObsoleteOffsets(Backend requester, Function<Table, CompletableFuture<List<String>>> search) {
             if (getNanos() - cleanupNanos < RENEWAL_INTERVAL_NANOS) {
                 return;

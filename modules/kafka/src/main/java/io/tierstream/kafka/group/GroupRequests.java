@@ -1,5 +1,6 @@
 package io.tierstream.kafka.group;
 
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.cluster.Futures;
@@ -127,7 +128,8 @@ public final class GroupRequests {
                         data.groupId(),
                         group -> completedFuture(leaveGroup(group.membership, data, header.apiVersion())));
             case OffsetCommitRequestData data -> new CommittedOffsets(backend, coordinator).commitOffsets(data, guard);
-            case OffsetFetchRequestData data ->
+            case OffsetDeleteRequestData data -> new CommittedOffsets(backend, coordinator).deleteOffsets(data, guard);
+case OffsetFetchRequestData data ->
                 new CommittedOffsets(backend, coordinator).fetchOffsets(data, clientKind);
             case ListGroupsRequestData data ->
                 coordinator

@@ -1,5 +1,6 @@
 package io.tierstream.kafka.admin;
 
+import io.tierstream.protocol.model.StreamConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,17 +32,18 @@ class TopicSettingsTest {
         "compression.type, zstd",
         "compression.gzip.level, 3",
         "compression.lz4.level, 3",
-        "compression.zstd.level, 3"
+        "compression.zstd.level, 3",
+"min.compaction.lag.ms, 1"
     })
     void ignoresReplicationFlushSegmentAndCompressionSettings(String name, String value) {
-        assertThat(TopicRequests.parseConfig(createTopic(name, value)))
-                .isEqualTo(TopicRequests.parseConfig(new CreatableTopic().setNumPartitions(1)));
+        assertThat(parseConfig(createTopic(name, value)))
+                .isEqualTo(parseConfig(new CreatableTopic().setNumPartitions(1)));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"segment.unknown", "max.message.bytes", "min.compaction.lag.ms"})
+    @ValueSource(strings = {"segment.unknown", "max.message.bytes"})
     void refusesOtherSettings(String name) {
-        assertThatThrownBy(() -> TopicRequests.parseConfig(createTopic(name, "1")))
+        assertThatThrownBy(() -> parseConfig(createTopic(name, "1")))
                 .isInstanceOf(InvalidConfigurationException.class)
                 .hasMessageContaining(name);
     }
@@ -49,20 +51,39 @@ class TopicSettingsTest {
     /** In Kafka, a busy partition expires no record of another one. */
     @Test
     void acceptsASizeLimitOnlyForOnePartition() {
-        assertThat(TopicRequests.parseConfig(createTopic("retention.bytes", "1000"))
+        assertThat(parseConfig(createTopic("retention.bytes", "1000"))
                         .retentionBytes())
                 .isEqualTo(1000);
-        assertThat(TopicRequests.parseConfig(
+        assertThat(parseConfig(
                                 createTopic("retention.bytes", "-1").setNumPartitions(2))
                         .retentionBytes())
                 .isZero();
-        assertThatThrownBy(() -> TopicRequests.parseConfig(
+        assertThatThrownBy(() -> parseConfig(
                         createTopic("retention.bytes", "1000").setNumPartitions(2)))
                 .isInstanceOf(InvalidConfigurationException.class)
                 .hasMessageContainingAll("retention.bytes=1000", "partitions=1", "--retention-size");
     }
 
-    private static CreatableTopic createTopic(String settingName, String value) {
+    @ParameterizedTest
+@CsvSource(delimiter = ';', value = {"delete; 1000", "compact, delete; 1000", "compact; 0"})
+void expiresRecordsOnlyWithTheDeletePolicy(String policy, long expectedMillis) {
+CreatableTopic topic = createTopic("retention.ms", "1000");
+topic.configs().add(new CreatableTopicConfig().setName("cleanup.policy").setValue(policy));
+
+assertThat(parseConfig(topic).retentionMillis()).isEqualTo(expectedMillis);
+}
+
+@ParameterizedTest
+@CsvSource({"cleanup.policy, keep", "cleanup.policy, ''", "retention.ms, 0", "retention.ms, 9223372036854775808"})
+void refusesAnInvalidValue(String name, String value) {
+assertThatThrownBy(() -> parseConfig(createTopic(name, value))).isInstanceOf(InvalidConfigurationException.class).hasMessageContaining(name + "=" + value);
+}
+
+private static StreamConfig parseConfig(CreatableTopic topic) {
+return TopicRequests.parseConfig(topic, 1);
+}
+
+private static CreatableTopic createTopic(String settingName, String value) {
         var topic = new CreatableTopic().setNumPartitions(1);
         topic.configs().add(new CreatableTopicConfig().setName(settingName).setValue(value));
         return topic;

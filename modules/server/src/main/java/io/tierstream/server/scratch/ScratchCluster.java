@@ -115,7 +115,7 @@ public final class ScratchCluster {
             Consumer<ClusterView> viewListener = kafkaPort == 0
                     ? _ -> {}
                     : new KafkaListener(
-                            new KafkaConfig(spec.self(), HOST, 1),
+                            new KafkaConfig(spec.self(), HOST, 1, 0),
                             resources.loopFactory(),
                             server,
                             EdgeSecurity.DISABLED,
