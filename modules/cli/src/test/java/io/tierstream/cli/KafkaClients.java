@@ -1,10 +1,5 @@
 package io.tierstream.cli;
 
-import java.util.concurrent.CompletableFuture;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.cli.cluster.LocalCluster;
@@ -14,11 +9,16 @@ import io.tierstream.client.EventReader;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -128,7 +128,7 @@ record KafkaClients(String bootstrapServers, Map<String, Object> settings) {
         return events;
     }
 
-        static List<String> readCompleteLines(Path path) {
+    static List<String> readCompleteLines(Path path) {
         try {
             String text = Files.readString(path);
             return text.substring(0, text.lastIndexOf('\n') + 1).lines().toList();
@@ -146,7 +146,7 @@ record KafkaClients(String bootstrapServers, Map<String, Object> settings) {
                 task, runnable -> Thread.ofPlatform().daemon().start(runnable));
     }
 
-private Map<String, Object> mergeSettings(Map<String, Object> overrides) {
+    private Map<String, Object> mergeSettings(Map<String, Object> overrides) {
         Map<String, Object> merged = new HashMap<>(settings);
         merged.put("bootstrap.servers", bootstrapServers);
         merged.putAll(overrides);

@@ -1,8 +1,8 @@
 package io.tierstream.cli;
 
-import static io.tierstream.cli.KafkaClients.runInThread;
-import static io.tierstream.cli.KafkaClients.readCompleteLines;
 import static io.tierstream.cli.KafkaClients.describeRecord;
+import static io.tierstream.cli.KafkaClients.readCompleteLines;
+import static io.tierstream.cli.KafkaClients.runInThread;
 import static io.tierstream.cli.KafkaClients.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,8 +13,6 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamConfig;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -452,7 +452,8 @@ class KafkaIT {
                 var transactional = kafka.createProducer(Map.of("transactional.id", "transaction"));
                 var producer = kafka.createProducer(Map.of());
                 var consumer = kafka.createConsumer(Map.of())) {
-            var stamped = new NewTopic("stamped", 1, (short) 3).configs(Map.of("message.timestamp.type", "LogAppendTime"));
+            var stamped =
+                    new NewTopic("stamped", 1, (short) 3).configs(Map.of("message.timestamp.type", "LogAppendTime"));
             assertThatThrownBy(admin.createTopics(List.of(stamped)).all()::get)
                     .hasMessageContaining("message.timestamp.type=LogAppendTime is not supported");
             assertThatThrownBy(() -> createTopic("strict", 1)).hasCauseInstanceOf(TopicExistsException.class);

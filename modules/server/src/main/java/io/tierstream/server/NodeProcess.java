@@ -288,7 +288,10 @@ public final class NodeProcess implements AutoCloseable {
     private KafkaListener openKafkaListener(
             NodeInfo self, NettyRuntime runtime, NettyServer server, ReadMemory readMemory) throws IOException {
         var kafkaConfig = new KafkaConfig(
-                self, config.getValue(Settings.LISTEN_HOST), config.getValue(Settings.KAFKA_LOOP_COUNT), config.getValue(Settings.KAFKA_AUTO_CREATE_PARTITIONS));
+                self,
+                config.getValue(Settings.LISTEN_HOST),
+                config.getValue(Settings.KAFKA_LOOP_COUNT),
+                config.getValue(Settings.KAFKA_AUTO_CREATE_PARTITIONS));
         return new KafkaListener(
                 kafkaConfig,
                 runtime::createLoop,

@@ -1,7 +1,5 @@
 package io.tierstream.server;
 
-import io.tierstream.protocol.model.Bytes;
-import io.tierstream.protocol.model.StreamInfo;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +11,8 @@ import io.tierstream.client.GroupStart.Cut;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.protocol.log.TieringResult;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.netty.LoopbackPorts;
 import io.tierstream.server.config.NodeConfig;
 import java.io.ByteArrayOutputStream;
@@ -97,24 +97,29 @@ class FormatSampleTest {
                     SampleCluster.MAIN_STREAM,
                     List.of(writer -> writer.appendWithSequence(0, "key-1".getBytes(UTF_8), null)));
             cluster.admin.flushStream(SampleCluster.MAIN_STREAM);
-assertThat(cluster.describeEvents()).containsExactlyElementsOf(readLines(EVENTS_FILE)); } }
+            assertThat(cluster.describeEvents()).containsExactlyElementsOf(readLines(EVENTS_FILE));
+        }
+    }
 
-/** The segments of earlier versions have no counts, so their offsets are counted back from the first segments that have. */
-@ParameterizedTest
-@MethodSource("listVersions")
-void kafkaConsumerGetsEveryRetainedEventWithOffsetsThatScalingKeeps(Path version) throws IOException {
-extractArchive(version, _ -> true);
-try (SampleCluster cluster = startCluster()) {
-for (StreamInfo stream : cluster.admin.listStreams()) {
-if (!stream.config().isPartitioned()) {
-List<String> records = cluster.describeKafkaRecords(stream);
-assertThat(records).hasSameSizeAs(SampleCluster.readEvents(cluster.client, stream.name(), ReaderOptions.DEFAULT));
-cluster.admin.scaleStream(stream.name(), List.of(Bytes.ofUtf8("key-25"), Bytes.ofUtf8("key-05")), List.of());
-assertThat(cluster.describeKafkaRecords(stream)).isEqualTo(records);
-}
-}
-}
-}
+    /** The segments of earlier versions have no counts, so their offsets are counted back from the first segments that have. */
+    @ParameterizedTest
+    @MethodSource("listVersions")
+    void kafkaConsumerGetsEveryRetainedEventWithOffsetsThatScalingKeeps(Path version) throws IOException {
+        extractArchive(version, _ -> true);
+        try (SampleCluster cluster = startCluster()) {
+            for (StreamInfo stream : cluster.admin.listStreams()) {
+                if (!stream.config().isPartitioned()) {
+                    List<String> records = cluster.describeKafkaRecords(stream);
+                    assertThat(records)
+                            .hasSameSizeAs(
+                                    SampleCluster.readEvents(cluster.client, stream.name(), ReaderOptions.DEFAULT));
+                    cluster.admin.scaleStream(
+                            stream.name(), List.of(Bytes.ofUtf8("key-25"), Bytes.ofUtf8("key-05")), List.of());
+                    assertThat(cluster.describeKafkaRecords(stream)).isEqualTo(records);
+                }
+            }
+        }
+    }
 
     @ParameterizedTest
     @CsvSource({

@@ -1,9 +1,5 @@
 package io.tierstream.server;
 
-import java.util.HashMap;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.TopicPartition;
 import static io.tierstream.server.SampleCluster.MAIN_STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,6 +34,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -46,6 +43,9 @@ import java.util.function.Predicate;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.apache.kafka.clients.admin.AdminClient;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** A secured node with two buckets on the files of a format sample, and descriptions of what clients read from it. */
 final class SampleCluster implements AutoCloseable {
@@ -120,29 +120,34 @@ final class SampleCluster implements AutoCloseable {
 
     /** Returns one sorted line for each event of each stream. */
     /** Reads each partition from its earliest to its latest offset, and requires the offsets to be consecutive. */
-List<String> describeKafkaRecords(StreamInfo stream) {
-List<String> lines = new ArrayList<>();
-Map<String, Object> settings = new HashMap<>(getKafkaSettings());
-settings.put("fetch.max.wait.ms", 10);
-try (var consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-for (int index = 0; index < stream.countPartitions(); index++) {
-var partition = new TopicPartition(stream.name(), index);
-long offset = consumer.beginningOffsets(List.of(partition)).get(partition);
-long endOffset = consumer.endOffsets(List.of(partition)).get(partition);
-consumer.assign(List.of(partition));
-consumer.seek(partition, offset);
-while (offset < endOffset) {
-for (var record : consumer.poll(Duration.ofMillis(100))) {
-assertThat(record.offset()).isEqualTo(offset++);
-lines.add("%d %d %s %d".formatted(index, record.offset(), Arrays.toString(record.key()), Arrays.hashCode(record.value())));
-}
-}
-}
-}
-return lines;
-}
+    List<String> describeKafkaRecords(StreamInfo stream) {
+        List<String> lines = new ArrayList<>();
+        Map<String, Object> settings = new HashMap<>(getKafkaSettings());
+        settings.put("fetch.max.wait.ms", 10);
+        try (var consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+            for (int index = 0; index < stream.countPartitions(); index++) {
+                var partition = new TopicPartition(stream.name(), index);
+                long offset = consumer.beginningOffsets(List.of(partition)).get(partition);
+                long endOffset = consumer.endOffsets(List.of(partition)).get(partition);
+                consumer.assign(List.of(partition));
+                consumer.seek(partition, offset);
+                while (offset < endOffset) {
+                    for (var record : consumer.poll(Duration.ofMillis(100))) {
+                        assertThat(record.offset()).isEqualTo(offset++);
+                        lines.add("%d %d %s %d"
+                                .formatted(
+                                        index,
+                                        record.offset(),
+                                        Arrays.toString(record.key()),
+                                        Arrays.hashCode(record.value())));
+                    }
+                }
+            }
+        }
+        return lines;
+    }
 
-List<String> describeEvents() {
+    List<String> describeEvents() {
         return describeEvents(ReaderOptions.DEFAULT);
     }
 

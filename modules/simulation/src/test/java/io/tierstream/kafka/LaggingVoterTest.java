@@ -1,11 +1,10 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.admin.ConfigRequests;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.kafka.KafkaGroupQuery;
-import io.tierstream.kafka.admin.TopicRequests;
+import io.tierstream.kafka.admin.ConfigRequests;
 import io.tierstream.kafka.backend.Backend;
 import io.tierstream.kafka.backend.ClientKind;
 import io.tierstream.kafka.fetch.OffsetQueries;

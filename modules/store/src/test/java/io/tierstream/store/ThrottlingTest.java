@@ -1,13 +1,11 @@
 package io.tierstream.store;
 
-import io.tierstream.protocol.runtime.EventLoop;
-import java.util.ArrayList;
-import io.tierstream.protocol.message.SegmentMessage.GetTailsAfterTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.AppendMessage.BatchPaced;
 import io.tierstream.protocol.message.SegmentMessage.GetLoad;
 import io.tierstream.protocol.message.SegmentMessage.GetSegmentTails;
+import io.tierstream.protocol.message.SegmentMessage.GetTailsAfterTime;
 import io.tierstream.protocol.message.SegmentMessage.LoadReport;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.ErrorCode;
@@ -16,7 +14,9 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.protocol.runtime.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -67,23 +67,25 @@ class ThrottlingTest extends StoreFixture {
     }
 
     @Test
-void fullJournalLogsBoundsOnAppendTimesAtDoublingIntervals() {
-appendEvents(connect().openWriter(SESSION), 0, 4);
-journal.capacityBytes = 1_000_000;
-journal.freeBytes = 10_000;
-EventLoop loop = world.startProcess("reader").createEventLoop();
-List<Integer> answeredSeconds = new ArrayList<>();
-for (int second = 0; second < 40; second++) {
-world.runFor(Duration.ofSeconds(1));
-if (connect().sendRequest(new GetTailsAfterTime(List.of(ROOT), loop.getWallTimeMicros())) instanceof SegmentTails) {
-answeredSeconds.add(second);
-}
-}
+    void fullJournalLogsBoundsOnAppendTimesAtDoublingIntervals() {
+        appendEvents(connect().openWriter(SESSION), 0, 4);
+        journal.capacityBytes = 1_000_000;
+        journal.freeBytes = 10_000;
+        EventLoop loop = world.startProcess("reader").createEventLoop();
+        List<Integer> answeredSeconds = new ArrayList<>();
+        for (int second = 0; second < 40; second++) {
+            world.runFor(Duration.ofSeconds(1));
+            if (connect().sendRequest(new GetTailsAfterTime(List.of(ROOT), loop.getWallTimeMicros()))
+                    instanceof SegmentTails) {
+                answeredSeconds.add(second);
+            }
+        }
 
-assertThat(answeredSeconds).startsWith(0, 1).hasSizeBetween(5, 7);
-}
+        assertThat(answeredSeconds).startsWith(0, 1).hasSizeBetween(5, 7);
+    }
 
-@Test void delaysWritersBeforeItRefusesThem() {
+    @Test
+    void delaysWritersBeforeItRefusesThem() {
         TestConnection writer = connect().openWriter(SESSION);
         journal.capacityBytes = 1_000_000;
         journal.freeBytes = 400_000;

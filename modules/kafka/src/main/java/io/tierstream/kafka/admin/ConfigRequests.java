@@ -1,67 +1,63 @@
 package io.tierstream.kafka.admin;
 
-import io.tierstream.protocol.model.Topic;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.admin.AdminOperations;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.protocol.rpc.ChangeGuard;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import io.tierstream.client.cluster.Futures;
+import io.tierstream.kafka.backend.Backend;
 import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.Topic;
+import io.tierstream.protocol.model.TopicOptions;
+import io.tierstream.protocol.rpc.ChangeGuard;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.stream.Stream;
-import io.tierstream.protocol.model.StreamInfo;
-import io.tierstream.client.StreamUpdate;
-import io.tierstream.protocol.model.TopicOptions;
 import java.util.TreeMap;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import org.apache.kafka.common.requests.DescribeConfigsResponse;
-import org.apache.kafka.common.requests.ApiError;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
-import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
-import org.apache.kafka.common.message.DescribeConfigsResponseData;
-import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
-import org.apache.kafka.common.message.DescribeConfigsRequestData;
-import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
-import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
-import org.apache.kafka.common.message.DeleteTopicsResponseData;
-import org.apache.kafka.common.message.DeleteTopicsRequestData;
-import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResultCollection;
-import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
-import org.apache.kafka.common.message.CreateTopicsResponseData;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
-import org.apache.kafka.common.message.CreateTopicsRequestData;
-import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.config.ConfigResource;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterableConfig;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 
 /** Serves DescribeConfigs, AlterConfigs and IncrementalAlterConfigs. Only the settings of topics can be altered. */
 public record ConfigRequests(Backend backend) {
     public CompletableFuture<DescribeConfigsResponseData> describeConfigs(DescribeConfigsRequestData request) {
-        return Futures.collectResults(request.resources().stream().map(this::describeResource).toList())
+        return Futures.collectResults(
+                        request.resources().stream().map(this::describeResource).toList())
                 .thenApply(results -> new DescribeConfigsResponseData().setResults(results));
     }
 
     /** Replaces all settings of each topic. */
-    public CompletableFuture<AlterConfigsResponseData> alterConfigs(AlterConfigsRequestData request, ChangeGuard guard) {
+    public CompletableFuture<AlterConfigsResponseData> alterConfigs(
+            AlterConfigsRequestData request, ChangeGuard guard) {
         return Futures.collectResults(request.resources().stream()
-                        .map(resource -> alterTopic(resource.resourceType(), resource.resourceName(), request.validateOnly(), guard, values -> {
-                                    values.clear();
-                                    resource.configs().forEach(setting -> values.put(setting.name(), setting.value()));
-                                })
+                        .map(resource -> alterTopic(
+                                        resource.resourceType(),
+                                        resource.resourceName(),
+                                        request.validateOnly(),
+                                        guard,
+                                        values -> {
+                                            values.clear();
+                                            resource.configs()
+                                                    .forEach(setting -> values.put(setting.name(), setting.value()));
+                                        })
                                 .thenApply(error -> new AlterConfigsResponseData.AlterConfigsResourceResponse()
                                         .setResourceType(resource.resourceType())
                                         .setResourceName(resource.resourceName())
@@ -71,15 +67,21 @@ public record ConfigRequests(Backend backend) {
                 .thenApply(results -> new AlterConfigsResponseData().setResponses(results));
     }
 
-    public CompletableFuture<IncrementalAlterConfigsResponseData> alterConfigsIncrementally(IncrementalAlterConfigsRequestData request, ChangeGuard guard) {
+    public CompletableFuture<IncrementalAlterConfigsResponseData> alterConfigsIncrementally(
+            IncrementalAlterConfigsRequestData request, ChangeGuard guard) {
         return Futures.collectResults(request.resources().stream()
-                        .map(resource -> alterTopic(resource.resourceType(), resource.resourceName(), request.validateOnly(), guard,
+                        .map(resource -> alterTopic(
+                                        resource.resourceType(),
+                                        resource.resourceName(),
+                                        request.validateOnly(),
+                                        guard,
                                         values -> resource.configs().forEach(change -> applyChange(values, change)))
-                                .thenApply(error -> new IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse()
-                                        .setResourceType(resource.resourceType())
-                                        .setResourceName(resource.resourceName())
-                                        .setErrorCode(error.error().code())
-                                        .setErrorMessage(error.message())))
+                                .thenApply(
+                                        error -> new IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse()
+                                                .setResourceType(resource.resourceType())
+                                                .setResourceName(resource.resourceName())
+                                                .setErrorCode(error.error().code())
+                                                .setErrorMessage(error.message())))
                         .toList())
                 .thenApply(results -> new IncrementalAlterConfigsResponseData().setResponses(results));
     }
@@ -91,61 +93,93 @@ public record ConfigRequests(Backend backend) {
         } else if (operation == OpType.DELETE) {
             values.remove(change.name());
         } else if (operation == null || change.value() == null || !change.name().equals(TopicSettings.CLEANUP_POLICY)) {
-            throw Errors.INVALID_CONFIG.exception("operation=%s with value=%s does not apply to %s".formatted(operation, change.value(), change.name()));
+            throw Errors.INVALID_CONFIG.exception("operation=%s with value=%s does not apply to %s"
+                    .formatted(operation, change.value(), change.name()));
         } else {
-            Set<String> policies = new LinkedHashSet<>(TopicSettings.splitList(values.getOrDefault(change.name(), "delete")));
-            TopicSettings.splitList(change.value()).forEach(operation == OpType.APPEND ? policies::add : policies::remove);
+            Set<String> policies =
+                    new LinkedHashSet<>(TopicSettings.splitList(values.getOrDefault(change.name(), "delete")));
+            TopicSettings.splitList(change.value())
+                    .forEach(operation == OpType.APPEND ? policies::add : policies::remove);
             values.put(change.name(), String.join(",", policies));
         }
     }
 
     private CompletableFuture<ApiError> alterTopic(
-            byte resourceType, String name, boolean validateOnly, ChangeGuard guard, Consumer<SortedMap<String, String>> change) {
+            byte resourceType,
+            String name,
+            boolean validateOnly,
+            ChangeGuard guard,
+            Consumer<SortedMap<String, String>> change) {
         if (resourceType != ConfigResource.Type.TOPIC.id()) {
             return completedFuture(new ApiError(Errors.INVALID_REQUEST, "only the settings of topics can be altered"));
         }
-        return TopicRequests.convertOutcome(backend.getCluster().fetchCurrentLayout(name, false).thenCompose(layout -> {
-            StreamInfo stream = layout.stream();
-            SortedMap<String, String> values = new TreeMap<>(TopicSettings.of(stream).values());
-            change.accept(values);
-            var settings = new TopicSettings(values);
-            settings.checkSizeLimit(name, stream.countPartitions());
-            List<Topic.Setting> changes = Stream.concat(
-                            stream.getTopic().settings().stream().map(setting -> new Topic.Setting(setting.name(), null)), settings.selectStored().stream())
-                    .toList();
-            return validateOnly
-                    ? completedFuture(layout)
-                    : new AdminOperations(backend.getCluster(), guard).updateStream(name, createUpdate(stream, settings), new TopicOptions(List.of(), 0, changes));
-        }));
+        return TopicRequests.convertOutcome(backend.getCluster()
+                .fetchCurrentLayout(name, false)
+                .thenCompose(layout -> {
+                    StreamInfo stream = layout.stream();
+                    SortedMap<String, String> values =
+                            new TreeMap<>(TopicSettings.of(stream).values());
+                    change.accept(values);
+                    var settings = new TopicSettings(values);
+                    settings.checkSizeLimit(name, stream.countPartitions());
+                    List<Topic.Setting> changes = Stream.concat(
+                                    stream.getTopic().settings().stream()
+                                            .map(setting -> new Topic.Setting(setting.name(), null)),
+                                    settings.selectStored().stream())
+                            .toList();
+                    return validateOnly
+                            ? completedFuture(layout)
+                            : new AdminOperations(backend.getCluster(), guard)
+                                    .updateStream(
+                                            name,
+                                            createUpdate(stream, settings),
+                                            new TopicOptions(List.of(), 0, changes));
+                }));
     }
 
     /** It names only the limits that change, since an update with one waits for the object store. */
     private static StreamUpdate createUpdate(StreamInfo stream, TopicSettings settings) {
         long millis = settings.getLimit(TopicSettings.RETENTION);
-        long bytes = settings.isExpiring() && stream.countPartitions() > 1 ? stream.config().retentionBytes() : settings.getLimit(TopicSettings.RETENTION_BYTES);
-        return new StreamUpdate(null, millis == stream.config().retentionMillis() ? null : millis, null, bytes == stream.config().retentionBytes() ? null : bytes, null);
+        long bytes = settings.isExpiring() && stream.countPartitions() > 1
+                ? stream.config().retentionBytes()
+                : settings.getLimit(TopicSettings.RETENTION_BYTES);
+        return new StreamUpdate(
+                null,
+                millis == stream.config().retentionMillis() ? null : millis,
+                null,
+                bytes == stream.config().retentionBytes() ? null : bytes,
+                null);
     }
 
     private CompletableFuture<DescribeConfigsResult> describeResource(DescribeConfigsResource resource) {
-        var result = new DescribeConfigsResult().setResourceType(resource.resourceType()).setResourceName(resource.resourceName());
+        var result = new DescribeConfigsResult()
+                .setResourceType(resource.resourceType())
+                .setResourceName(resource.resourceName());
         Map<String, DescribeConfigsResourceResult> entries = new TreeMap<>();
         CompletableFuture<?> lookup = completedFuture(true);
         if (resource.resourceType() == ConfigResource.Type.TOPIC.id()) {
-            lookup = backend.getCluster().fetchCurrentLayout(resource.resourceName(), false).thenAccept(layout -> {
-                addEntries(entries, TopicSettings.DEFAULTS, ConfigSource.DEFAULT_CONFIG, false);
-                if (layout.stream().config().retentionBytes() > 0) {
-                    entries.remove(TopicSettings.RETENTION_BYTES);
-                }
-                addEntries(entries, TopicSettings.of(layout.stream()).values(), ConfigSource.TOPIC_CONFIG, false);
-            });
-        } else if (resource.resourceType() == ConfigResource.Type.BROKER.id() && !resource.resourceName().isEmpty()) {
+            lookup = backend.getCluster()
+                    .fetchCurrentLayout(resource.resourceName(), false)
+                    .thenAccept(layout -> {
+                        addEntries(entries, TopicSettings.DEFAULTS, ConfigSource.DEFAULT_CONFIG, false);
+                        if (layout.stream().config().retentionBytes() > 0) {
+                            entries.remove(TopicSettings.RETENTION_BYTES);
+                        }
+                        addEntries(
+                                entries, TopicSettings.of(layout.stream()).values(), ConfigSource.TOPIC_CONFIG, false);
+                    });
+        } else if (resource.resourceType() == ConfigResource.Type.BROKER.id()
+                && !resource.resourceName().isEmpty()) {
             addEntries(entries, describeBroker(), ConfigSource.STATIC_BROKER_CONFIG, true);
         }
         return TopicRequests.convertOutcome(lookup).thenApply(error -> {
-            if (resource.configurationKeys() != null && !resource.configurationKeys().isEmpty()) {
+            if (resource.configurationKeys() != null
+                    && !resource.configurationKeys().isEmpty()) {
                 entries.keySet().retainAll(resource.configurationKeys());
             }
-            return result.setConfigs(List.copyOf(entries.values())).setErrorCode(error.error().code()).setErrorMessage(error.message());
+            return result.setConfigs(List.copyOf(entries.values()))
+                    .setErrorCode(error.error().code())
+                    .setErrorMessage(error.message());
         });
     }
 
@@ -165,8 +199,17 @@ public record ConfigRequests(Backend backend) {
                 "message.max.bytes", String.valueOf(Limits.MAX_EVENT_BYTES));
     }
 
-    private static void addEntries(Map<String, DescribeConfigsResourceResult> entries, Map<String, String> values, ConfigSource source, boolean readOnly) {
+    private static void addEntries(
+            Map<String, DescribeConfigsResourceResult> entries,
+            Map<String, String> values,
+            ConfigSource source,
+            boolean readOnly) {
         values.forEach((name, value) -> entries.put(
-                name, new DescribeConfigsResourceResult().setName(name).setValue(value).setReadOnly(readOnly).setConfigSource(source.id())));
+                name,
+                new DescribeConfigsResourceResult()
+                        .setName(name)
+                        .setValue(value)
+                        .setReadOnly(readOnly)
+                        .setConfigSource(source.id())));
     }
 }

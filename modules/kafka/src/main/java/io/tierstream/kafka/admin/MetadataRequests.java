@@ -1,7 +1,5 @@
 package io.tierstream.kafka.admin;
 
-import io.tierstream.protocol.rpc.ChangeGuard;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.admin.AdminOperations;
@@ -17,6 +15,7 @@ import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.rpc.ChangeGuard;
 import java.util.AbstractList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -82,7 +82,10 @@ public record MetadataRequests(Backend backend) {
                 : Futures.collectResults(request.topics().stream()
                         .map(MetadataRequestTopic::name)
                         .distinct()
-                        .map(name -> describeTopic(name, brokers, withEpochs).thenCompose(topic -> request.allowAutoTopicCreation() ? createIfMissing(topic, brokers, withEpochs) : completedFuture(topic)))
+                        .map(name -> describeTopic(name, brokers, withEpochs)
+                                .thenCompose(topic -> request.allowAutoTopicCreation()
+                                        ? createIfMissing(topic, brokers, withEpochs)
+                                        : completedFuture(topic)))
                         .toList());
         return topics.thenApply(results -> {
             if (brokers.nodes().isEmpty()) {
@@ -139,15 +142,19 @@ public record MetadataRequests(Backend backend) {
     }
 
     /** Another client can create the topic first, so the second lookup decides. */
-private CompletableFuture<MetadataResponseTopic> createIfMissing(MetadataResponseTopic topic, Brokers brokers, boolean withEpochs) {
-if (topic.errorCode() != Errors.UNKNOWN_TOPIC_OR_PARTITION.code() || backend.getConfig().automaticPartitionCount() == 0) {
-return completedFuture(topic);
-}
-return new TopicRequests(backend).createTopic(new CreatableTopic().setName(topic.name()).setNumPartitions(-1), false, ChangeGuard.NONE)
-.handle((_, _) -> topic.name()).thenCompose(name -> describeTopic(name, brokers, withEpochs));
-}
+    private CompletableFuture<MetadataResponseTopic> createIfMissing(
+            MetadataResponseTopic topic, Brokers brokers, boolean withEpochs) {
+        if (topic.errorCode() != Errors.UNKNOWN_TOPIC_OR_PARTITION.code()
+                || backend.getConfig().automaticPartitionCount() == 0) {
+            return completedFuture(topic);
+        }
+        return new TopicRequests(backend)
+                .createTopic(new CreatableTopic().setName(topic.name()).setNumPartitions(-1), false, ChangeGuard.NONE)
+                .handle((_, _) -> topic.name())
+                .thenCompose(name -> describeTopic(name, brokers, withEpochs));
+    }
 
-private CompletableFuture<MetadataResponseTopic> describeStream(
+    private CompletableFuture<MetadataResponseTopic> describeStream(
             StreamInfo stream, Brokers brokers, boolean withEpochs) {
         return stream.config().isPartitioned()
                 ? describeTopic(stream.name(), brokers, withEpochs)

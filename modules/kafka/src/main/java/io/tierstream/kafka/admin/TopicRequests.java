@@ -1,8 +1,5 @@
 package io.tierstream.kafka.admin;
 
-import java.util.SortedMap;
-import io.tierstream.protocol.model.TopicOptions;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tierstream.client.admin.AdminOperations;
@@ -13,19 +10,17 @@ import io.tierstream.kafka.backend.KafkaErrors;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.runtime.Completions;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResultCollection;
@@ -33,14 +28,8 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
-import org.apache.kafka.common.message.DescribeConfigsRequestData;
-import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
-import org.apache.kafka.common.message.DescribeConfigsResponseData;
-import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
-import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
-import org.apache.kafka.common.requests.DescribeConfigsResponse;
 
 /** Serves CreateTopics and DeleteTopics. A topic that a Kafka client creates is a partitioned stream. */
 public record TopicRequests(Backend backend) {
@@ -73,19 +62,21 @@ public record TopicRequests(Backend backend) {
     }
 
     CompletableFuture<?> createTopic(CreatableTopic topic, boolean validateOnly, ChangeGuard guard) {
-TopicSettings settings;
-StreamConfig config;
-try {
-Topic.validate(topic.name());
-settings = parseSettings(topic);
-config = parseConfig(topic, Math.max(backend.getConfig().automaticPartitionCount(), 1));
-} catch (ApiException exception) {
-return failedFuture(exception);
-}
-if (!validateOnly) {
-return new AdminOperations(backend.getCluster(), guard).createStream(topic.name(), config, List.of(), new TopicOptions(List.of(), 0, settings.selectStored()));
-}
-return backend.getCluster().fetchCurrentLayout(topic.name(), false).handle((_, error) -> {
+        TopicSettings settings;
+        StreamConfig config;
+        try {
+            Topic.validate(topic.name());
+            settings = parseSettings(topic);
+            config = parseConfig(topic, Math.max(backend.getConfig().automaticPartitionCount(), 1));
+        } catch (ApiException exception) {
+            return failedFuture(exception);
+        }
+        if (!validateOnly) {
+            return new AdminOperations(backend.getCluster(), guard)
+                    .createStream(
+                            topic.name(), config, List.of(), new TopicOptions(List.of(), 0, settings.selectStored()));
+        }
+        return backend.getCluster().fetchCurrentLayout(topic.name(), false).handle((_, error) -> {
             if (error == null) {
                 throw Errors.TOPIC_ALREADY_EXISTS.exception("topic='%s' already exists".formatted(topic.name()));
             } else if (!Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)) {
@@ -112,17 +103,20 @@ return backend.getCluster().fetchCurrentLayout(topic.name(), false).handle((_, e
                     "partitions=%d is outside the range [1, %d]".formatted(partitionCount, Partitions.MAX_COUNT));
         }
         TopicSettings settings = parseSettings(topic);
-settings.checkSizeLimit(topic.name(), partitionCount);
-return StreamConfig.DEFAULT.withRetention(settings.getLimit(TopicSettings.RETENTION), settings.getLimit(TopicSettings.RETENTION_BYTES)).withPartitions(partitionCount);
-}
+        settings.checkSizeLimit(topic.name(), partitionCount);
+        return StreamConfig.DEFAULT
+                .withRetention(
+                        settings.getLimit(TopicSettings.RETENTION), settings.getLimit(TopicSettings.RETENTION_BYTES))
+                .withPartitions(partitionCount);
+    }
 
-private static TopicSettings parseSettings(CreatableTopic topic) {
-SortedMap<String, String> values = new TreeMap<>();
-topic.configs().forEach(setting -> values.put(setting.name(), setting.value()));
-return new TopicSettings(values);
-}
+    private static TopicSettings parseSettings(CreatableTopic topic) {
+        SortedMap<String, String> values = new TreeMap<>();
+        topic.configs().forEach(setting -> values.put(setting.name(), setting.value()));
+        return new TopicSettings(values);
+    }
 
-static CompletableFuture<ApiError> convertOutcome(CompletableFuture<?> outcome) {
+    static CompletableFuture<ApiError> convertOutcome(CompletableFuture<?> outcome) {
         return outcome.handle((_, failure) -> {
             ApiError error = failure == null ? ApiError.NONE : KafkaErrors.convertTopicError(failure);
             return error.is(Errors.NOT_LEADER_OR_FOLLOWER)

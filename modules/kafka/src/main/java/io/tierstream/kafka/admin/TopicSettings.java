@@ -1,17 +1,19 @@
 package io.tierstream.kafka.admin;
 
-import java.math.BigInteger;
-import org.apache.kafka.common.protocol.Errors;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
+
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.Topic;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A valid set of the settings that a Kafka client has given to a topic. The retention limits become settings of the stream, and the
  * others are only stored and described.
@@ -22,14 +24,32 @@ record TopicSettings(SortedMap<String, String> values) {
     static final String CLEANUP_POLICY = "cleanup.policy";
     private static final String TIMESTAMP_TYPE = "message.timestamp.type";
 
-    static final Map<String, String> DEFAULTS = Map.of(RETENTION, "-1", RETENTION_BYTES, "-1", CLEANUP_POLICY, "delete", TIMESTAMP_TYPE, "CreateTime");
+    static final Map<String, String> DEFAULTS =
+            Map.of(RETENTION, "-1", RETENTION_BYTES, "-1", CLEANUP_POLICY, "delete", TIMESTAMP_TYPE, "CreateTime");
 
     /** Tuning of a Kafka broker's replicas, files and log cleaner, none of which changes the records that clients may see here. */
     private static final Set<String> IGNORED_SETTINGS = Set.of(
-            "min.insync.replicas", "unclean.leader.election.enable", "leader.replication.throttled.replicas", "follower.replication.throttled.replicas",
-            "flush.messages", "flush.ms", "segment.bytes", "segment.ms", "segment.jitter.ms", "segment.index.bytes", "index.interval.bytes",
-            "file.delete.delay.ms", "preallocate", "compression.type", "compression.gzip.level", "compression.lz4.level", "compression.zstd.level",
-            "min.compaction.lag.ms", "max.compaction.lag.ms", "delete.retention.ms", "min.cleanable.dirty.ratio");
+            "min.insync.replicas",
+            "unclean.leader.election.enable",
+            "leader.replication.throttled.replicas",
+            "follower.replication.throttled.replicas",
+            "flush.messages",
+            "flush.ms",
+            "segment.bytes",
+            "segment.ms",
+            "segment.jitter.ms",
+            "segment.index.bytes",
+            "index.interval.bytes",
+            "file.delete.delay.ms",
+            "preallocate",
+            "compression.type",
+            "compression.gzip.level",
+            "compression.lz4.level",
+            "compression.zstd.level",
+            "min.compaction.lag.ms",
+            "max.compaction.lag.ms",
+            "delete.retention.ms",
+            "min.cleanable.dirty.ratio");
 
     /** Throws {@code INVALID_CONFIG} for a setting that is unknown, or has a value that is not supported. */
     TopicSettings {
@@ -60,7 +80,9 @@ record TopicSettings(SortedMap<String, String> values) {
 
     /** Returns the limit that applies, or 0 for none. */
     long getLimit(String name) {
-        return isExpiring() ? Math.max(Long.parseLong(values.getOrDefault(name, "-1").strip()), 0) : 0;
+        return isExpiring()
+                ? Math.max(Long.parseLong(values.getOrDefault(name, "-1").strip()), 0)
+                : 0;
     }
 
     /** Returns the settings that the stream's own do not hold. */
@@ -89,12 +111,16 @@ record TopicSettings(SortedMap<String, String> values) {
             throw Errors.INVALID_CONFIG.exception("the topic setting %s is not supported".formatted(name));
         } else if (value == null) {
             throw Errors.INVALID_CONFIG.exception("the topic setting %s needs a value".formatted(name));
-        } else if (isLimit(name) && !(value.strip().matches("-1|[1-9][0-9]{0,18}") && new BigInteger(value.strip()).bitLength() < Long.SIZE)) {
-            throw Errors.INVALID_CONFIG.exception("%s=%s must be -1, or an integer in [1, %d]".formatted(name, value, Long.MAX_VALUE));
+        } else if (isLimit(name)
+                && !(value.strip().matches("-1|[1-9][0-9]{0,18}")
+                        && new BigInteger(value.strip()).bitLength() < Long.SIZE)) {
+            throw Errors.INVALID_CONFIG.exception(
+                    "%s=%s must be -1, or an integer in [1, %d]".formatted(name, value, Long.MAX_VALUE));
         } else if (name.equals(CLEANUP_POLICY) && !Set.of("compact", "delete").containsAll(splitList(value))) {
             throw Errors.INVALID_CONFIG.exception("%s=%s must be compact, delete or both".formatted(name, value));
         } else if (name.equals(TIMESTAMP_TYPE) && !value.equals(DEFAULTS.get(name))) {
-            throw Errors.INVALID_CONFIG.exception("%s=%s is not supported; the only value is %s".formatted(name, value, DEFAULTS.get(name)));
+            throw Errors.INVALID_CONFIG.exception(
+                    "%s=%s is not supported; the only value is %s".formatted(name, value, DEFAULTS.get(name)));
         }
     }
 }

@@ -1,8 +1,5 @@
 package io.tierstream.kafka.connection;
 
-import org.apache.kafka.common.message.AlterConfigsRequestData;
-import io.tierstream.kafka.admin.ConfigRequests;
-import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -17,6 +14,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.tierstream.kafka.admin.ConfigRequests;
 import io.tierstream.kafka.admin.MetadataRequests;
 import io.tierstream.kafka.admin.TopicRequests;
 import io.tierstream.kafka.backend.Backend;
@@ -50,6 +48,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -58,6 +57,7 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -543,8 +543,9 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
             case CreateTopicsRequestData data -> new TopicRequests(getBackend()).createTopics(data, createGuard());
             case DeleteTopicsRequestData data -> new TopicRequests(getBackend()).deleteTopics(data, createGuard());
             case DescribeConfigsRequestData data -> new ConfigRequests(getBackend()).describeConfigs(data);
-case AlterConfigsRequestData data -> new ConfigRequests(getBackend()).alterConfigs(data, createGuard());
-case IncrementalAlterConfigsRequestData data -> new ConfigRequests(getBackend()).alterConfigsIncrementally(data, createGuard());
+            case AlterConfigsRequestData data -> new ConfigRequests(getBackend()).alterConfigs(data, createGuard());
+            case IncrementalAlterConfigsRequestData data ->
+                new ConfigRequests(getBackend()).alterConfigsIncrementally(data, createGuard());
             default ->
                 groups.submitRequest(
                         getSession(),

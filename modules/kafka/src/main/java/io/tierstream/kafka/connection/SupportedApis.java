@@ -42,9 +42,9 @@ public final class SupportedApis {
         addApi(ApiKeys.DELETE_TOPICS, 1, 3);
         addApi(ApiKeys.INIT_PRODUCER_ID, 0, 4);
         addApi(ApiKeys.DESCRIBE_CONFIGS, 1, 2);
-addApi(ApiKeys.ALTER_CONFIGS, 0, 2);
-addApi(ApiKeys.INCREMENTAL_ALTER_CONFIGS, 0, 1);
-addApi(ApiKeys.OFFSET_DELETE, 0, 0);
+        addApi(ApiKeys.ALTER_CONFIGS, 0, 2);
+        addApi(ApiKeys.INCREMENTAL_ALTER_CONFIGS, 0, 1);
+        addApi(ApiKeys.OFFSET_DELETE, 0, 0);
         addApi(ApiKeys.CONSUMER_GROUP_HEARTBEAT, 0, 1); // Always refused.
     }
 

@@ -1,10 +1,5 @@
 package io.tierstream.kafka.group;
 
-import java.util.function.Predicate;
-import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
-import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
-import org.apache.kafka.common.message.OffsetDeleteResponseData;
-import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -38,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -46,6 +42,10 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
@@ -98,44 +98,54 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
     }
 
     CompletableFuture<OffsetDeleteResponseData> deleteOffsets(OffsetDeleteRequestData request, ChangeGuard guard) {
-Map<String, CompletableFuture<Layout>> layouts = fetchLayouts(request.topics().stream().map(topic -> topic.name()));
-return waitForLayouts(layouts).thenCompose(_ -> coordinator.useGroup(request.groupId(), group -> {
-guard.checkLookup();
-if (!group.exists()) {
-throw Errors.GROUP_ID_NOT_FOUND.exception();
-}
-Predicate<String> isSubscribed = ConsumerMetadata.createSubscriptionTest(group.membership.createSnapshot());
-var response = new OffsetDeleteResponseData();
-List<String> keys = new ArrayList<>();
-request.topics().forEach(topic -> {
-var topicResponse = new OffsetDeleteResponseTopic().setName(topic.name());
-response.topics().add(topicResponse);
-topic.partitions().forEach(partition -> {
-Errors error = checkDeletion(requireNonNull(layouts.get(topic.name())), partition.partitionIndex(), isSubscribed);
-topicResponse.partitions().add(new OffsetDeleteResponsePartition().setPartitionIndex(partition.partitionIndex()).setErrorCode(error.code()));
-if (error == Errors.NONE) {
-keys.add(GroupTables.formatKey(topic.name(), partition.partitionIndex()));
-}
-});
-});
-return group.removeOffsets(backend, keys).thenApply(_ -> response);
-}));
-}
+        Map<String, CompletableFuture<Layout>> layouts =
+                fetchLayouts(request.topics().stream().map(topic -> topic.name()));
+        return waitForLayouts(layouts)
+                .thenCompose(_ -> coordinator.useGroup(request.groupId(), group -> {
+                    guard.checkLookup();
+                    if (!group.exists()) {
+                        throw Errors.GROUP_ID_NOT_FOUND.exception();
+                    }
+                    Predicate<String> isSubscribed =
+                            ConsumerMetadata.createSubscriptionTest(group.membership.createSnapshot());
+                    var response = new OffsetDeleteResponseData();
+                    List<String> keys = new ArrayList<>();
+                    request.topics().forEach(topic -> {
+                        var topicResponse = new OffsetDeleteResponseTopic().setName(topic.name());
+                        response.topics().add(topicResponse);
+                        topic.partitions().forEach(partition -> {
+                            Errors error = checkDeletion(
+                                    requireNonNull(layouts.get(topic.name())),
+                                    partition.partitionIndex(),
+                                    isSubscribed);
+                            topicResponse
+                                    .partitions()
+                                    .add(new OffsetDeleteResponsePartition()
+                                            .setPartitionIndex(partition.partitionIndex())
+                                            .setErrorCode(error.code()));
+                            if (error == Errors.NONE) {
+                                keys.add(GroupTables.formatKey(topic.name(), partition.partitionIndex()));
+                            }
+                        });
+                    });
+                    return group.removeOffsets(backend, keys).thenApply(_ -> response);
+                }));
+    }
 
-private Errors checkDeletion(CompletableFuture<Layout> layout, int partition, Predicate<String> isSubscribed) {
-try {
-StreamInfo stream = layout.join().stream();
-TopicPartitions.checkWritable(stream, partition);
-if (!backend.mayRead(stream.name())) {
-return Errors.TOPIC_AUTHORIZATION_FAILED;
-}
-return isSubscribed.test(stream.name()) ? Errors.GROUP_SUBSCRIBED_TO_TOPIC : Errors.NONE;
-} catch (RuntimeException exception) {
-return KafkaErrors.convertTopicError(exception).error();
-}
-}
+    private Errors checkDeletion(CompletableFuture<Layout> layout, int partition, Predicate<String> isSubscribed) {
+        try {
+            StreamInfo stream = layout.join().stream();
+            TopicPartitions.checkWritable(stream, partition);
+            if (!backend.mayRead(stream.name())) {
+                return Errors.TOPIC_AUTHORIZATION_FAILED;
+            }
+            return isSubscribed.test(stream.name()) ? Errors.GROUP_SUBSCRIBED_TO_TOPIC : Errors.NONE;
+        } catch (RuntimeException exception) {
+            return KafkaErrors.convertTopicError(exception).error();
+        }
+    }
 
-/**
+    /**
      * Any failure is that of the whole request, since "no offset" would reset the consumer's position. A consumer names its
      * partitions. A list of all offsets is for a tool, which may copy them to another topic, so it has no {@link LeaderEpochs}.
      */

@@ -1,7 +1,5 @@
 package io.tierstream.kafka.group;
 
-import org.apache.kafka.common.protocol.Errors;
-import java.util.function.Predicate;
 import io.tierstream.client.kafka.GroupSnapshot;
 import io.tierstream.client.kafka.GroupSnapshot.MemberSnapshot;
 import java.nio.ByteBuffer;
@@ -9,7 +7,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.types.SchemaException;
 
 /** Decodes the subscriptions and assignments of a group's members, to tell whether a restarted static member needs a rebalance. */
@@ -54,15 +54,16 @@ final class ConsumerMetadata {
     }
 
     /** Returns whether a member may read a topic. Throws {@code NON_EMPTY_GROUP} if the members are not consumers. */
-static Predicate<String> createSubscriptionTest(GroupSnapshot group) {
-if (!group.members().isEmpty() && !group.protocolType().equals(ConsumerProtocol.PROTOCOL_TYPE)) {
-throw Errors.NON_EMPTY_GROUP.exception();
-}
-Set<String> topics = countAssignedPartitions(group).keySet();
-return topic -> topics.contains(topic) || (topics.isEmpty() && !group.members().isEmpty());
-}
+    static Predicate<String> createSubscriptionTest(GroupSnapshot group) {
+        if (!group.members().isEmpty() && !group.protocolType().equals(ConsumerProtocol.PROTOCOL_TYPE)) {
+            throw Errors.NON_EMPTY_GROUP.exception();
+        }
+        Set<String> topics = countAssignedPartitions(group).keySet();
+        return topic ->
+                topics.contains(topic) || (topics.isEmpty() && !group.members().isEmpty());
+    }
 
-private static Set<String> parseTopics(byte[] subscription) {
+    private static Set<String> parseTopics(byte[] subscription) {
         return Set.copyOf(ConsumerProtocol.deserializeSubscription(ByteBuffer.wrap(subscription))
                 .topics());
     }

@@ -147,12 +147,15 @@ public final class GroupCoordinator {
         }
 
         /** {@code keys} need not exist. */
-CompletableFuture<Void> removeOffsets(Backend requester, List<String> keys) {
-List<TableEntry> removals = keys.stream().filter(offsetKeys::remove).map(key -> new TableEntry(key, null)).toList();
-return removals.isEmpty() ? CompletableFuture.completedFuture(null) : updateTable(requester, removals);
-}
+        CompletableFuture<Void> removeOffsets(Backend requester, List<String> keys) {
+            List<TableEntry> removals = keys.stream()
+                    .filter(offsetKeys::remove)
+                    .map(key -> new TableEntry(key, null))
+                    .toList();
+            return removals.isEmpty() ? CompletableFuture.completedFuture(null) : updateTable(requester, removals);
+        }
 
-/** At most once an hour, removes the keys that {@code search} finds, unless they are stored again meanwhile. */
+        /** At most once an hour, removes the keys that {@code search} finds, unless they are stored again meanwhile. */
         void removeObsoleteOffsets(Backend requester, Function<Table, CompletableFuture<List<String>>> search) {
             if (getNanos() - cleanupNanos < RENEWAL_INTERVAL_NANOS) {
                 return;

@@ -1,6 +1,5 @@
 package io.tierstream.kafka.group;
 
-import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.cluster.Futures;
@@ -40,6 +39,7 @@ import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -129,7 +129,7 @@ public final class GroupRequests {
                         group -> completedFuture(leaveGroup(group.membership, data, header.apiVersion())));
             case OffsetCommitRequestData data -> new CommittedOffsets(backend, coordinator).commitOffsets(data, guard);
             case OffsetDeleteRequestData data -> new CommittedOffsets(backend, coordinator).deleteOffsets(data, guard);
-case OffsetFetchRequestData data ->
+            case OffsetFetchRequestData data ->
                 new CommittedOffsets(backend, coordinator).fetchOffsets(data, clientKind);
             case ListGroupsRequestData data ->
                 coordinator

@@ -1,9 +1,9 @@
 package io.tierstream.kafka.admin;
 
-import io.tierstream.protocol.model.StreamConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tierstream.protocol.model.StreamConfig;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
@@ -33,7 +33,7 @@ class TopicSettingsTest {
         "compression.gzip.level, 3",
         "compression.lz4.level, 3",
         "compression.zstd.level, 3",
-"min.compaction.lag.ms, 1"
+        "min.compaction.lag.ms, 1"
     })
     void ignoresReplicationFlushSegmentAndCompressionSettings(String name, String value) {
         assertThat(parseConfig(createTopic(name, value)))
@@ -51,39 +51,41 @@ class TopicSettingsTest {
     /** In Kafka, a busy partition expires no record of another one. */
     @Test
     void acceptsASizeLimitOnlyForOnePartition() {
-        assertThat(parseConfig(createTopic("retention.bytes", "1000"))
-                        .retentionBytes())
+        assertThat(parseConfig(createTopic("retention.bytes", "1000")).retentionBytes())
                 .isEqualTo(1000);
-        assertThat(parseConfig(
-                                createTopic("retention.bytes", "-1").setNumPartitions(2))
+        assertThat(parseConfig(createTopic("retention.bytes", "-1").setNumPartitions(2))
                         .retentionBytes())
                 .isZero();
-        assertThatThrownBy(() -> parseConfig(
-                        createTopic("retention.bytes", "1000").setNumPartitions(2)))
+        assertThatThrownBy(
+                        () -> parseConfig(createTopic("retention.bytes", "1000").setNumPartitions(2)))
                 .isInstanceOf(InvalidConfigurationException.class)
                 .hasMessageContainingAll("retention.bytes=1000", "partitions=1", "--retention-size");
     }
 
     @ParameterizedTest
-@CsvSource(delimiter = ';', value = {"delete; 1000", "compact, delete; 1000", "compact; 0"})
-void expiresRecordsOnlyWithTheDeletePolicy(String policy, long expectedMillis) {
-CreatableTopic topic = createTopic("retention.ms", "1000");
-topic.configs().add(new CreatableTopicConfig().setName("cleanup.policy").setValue(policy));
+    @CsvSource(
+            delimiter = ';',
+            value = {"delete; 1000", "compact, delete; 1000", "compact; 0"})
+    void expiresRecordsOnlyWithTheDeletePolicy(String policy, long expectedMillis) {
+        CreatableTopic topic = createTopic("retention.ms", "1000");
+        topic.configs().add(new CreatableTopicConfig().setName("cleanup.policy").setValue(policy));
 
-assertThat(parseConfig(topic).retentionMillis()).isEqualTo(expectedMillis);
-}
+        assertThat(parseConfig(topic).retentionMillis()).isEqualTo(expectedMillis);
+    }
 
-@ParameterizedTest
-@CsvSource({"cleanup.policy, keep", "cleanup.policy, ''", "retention.ms, 0", "retention.ms, 9223372036854775808"})
-void refusesAnInvalidValue(String name, String value) {
-assertThatThrownBy(() -> parseConfig(createTopic(name, value))).isInstanceOf(InvalidConfigurationException.class).hasMessageContaining(name + "=" + value);
-}
+    @ParameterizedTest
+    @CsvSource({"cleanup.policy, keep", "cleanup.policy, ''", "retention.ms, 0", "retention.ms, 9223372036854775808"})
+    void refusesAnInvalidValue(String name, String value) {
+        assertThatThrownBy(() -> parseConfig(createTopic(name, value)))
+                .isInstanceOf(InvalidConfigurationException.class)
+                .hasMessageContaining(name + "=" + value);
+    }
 
-private static StreamConfig parseConfig(CreatableTopic topic) {
-return TopicRequests.parseConfig(topic, 1);
-}
+    private static StreamConfig parseConfig(CreatableTopic topic) {
+        return TopicRequests.parseConfig(topic, 1);
+    }
 
-private static CreatableTopic createTopic(String settingName, String value) {
+    private static CreatableTopic createTopic(String settingName, String value) {
         var topic = new CreatableTopic().setNumPartitions(1);
         topic.configs().add(new CreatableTopicConfig().setName(settingName).setValue(value));
         return topic;

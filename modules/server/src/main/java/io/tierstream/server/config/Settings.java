@@ -195,10 +195,13 @@ public final class Settings {
             config -> config.getValue(CONTAINER_LOOP_COUNT),
             "The threads that serve Kafka connections.");
 
-    public static final Setting<Integer> KAFKA_AUTO_CREATE_PARTITIONS = define("kafka.auto-create-partitions", SettingType.ofInteger(0, 10_000), "0",
-"The partitions of a missing topic that a Kafka client with the admin right creates by using it, or 0 to create none.");
+    public static final Setting<Integer> KAFKA_AUTO_CREATE_PARTITIONS = define(
+            "kafka.auto-create-partitions",
+            SettingType.ofInteger(0, 10_000),
+            "0",
+            "The partitions of a missing topic that a Kafka client with the admin right creates by using it, or 0 to create none.");
 
-public static final Setting<Boolean> WARM_UP = defineDerived(
+    public static final Setting<Boolean> WARM_UP = defineDerived(
             "store.warm-up",
             SettingType.BOOLEAN,
             "`true` with at least 8 cores",

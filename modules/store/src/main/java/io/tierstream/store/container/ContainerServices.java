@@ -84,7 +84,7 @@ final class ContainerServices {
 
     private static final long MIN_FULL_BOUND_INTERVAL_MICROS = 1_000_000;
 
-private static final Failure JOURNAL_FULL =
+    private static final Failure JOURNAL_FULL =
             new Failure(ErrorCode.THROTTLED, "the journal is full until tiering to the object store catches up");
 
     private final ContainerContext context;
@@ -106,8 +106,8 @@ private static final Failure JOURNAL_FULL =
     private final RetentionService retention;
     private final RestoreService restore;
     private final BooleanSupplier restorePending;
-private long firstFullBoundMicros;
-private long lastFullBoundMicros = -1;
+    private long firstFullBoundMicros;
+    private long lastFullBoundMicros = -1;
 
     ContainerServices(
             ContainerContext context,
@@ -297,8 +297,10 @@ private long lastFullBoundMicros = -1;
                 case Message body when isReadOnly(body) -> sendWhenConfirmed(sender, executeRequest(body));
                 case Message body
                 when isDeletionStep(body) && isJournalFull() -> sendWhenConfirmed(sender, executeRequest(body));
-                case GetTailsAfterTime query when isJournalFull() && advanceTimeInFullJournal(query) -> sendWhenConfirmed(sender, executeRequest(query));
-// This includes GetLoad: without reports, the controller starts no operation that it cannot finish.
+                case GetTailsAfterTime query
+                when isJournalFull() && advanceTimeInFullJournal(query) ->
+                    sendWhenConfirmed(sender, executeRequest(query));
+                // This includes GetLoad: without reports, the controller starts no operation that it cannot finish.
                 case Message _ when isJournalFull() -> sender.accept(JOURNAL_FULL);
                 case AppendToPartitions append -> {
                     Message results = partitionAppender.appendBatches(append);
@@ -386,23 +388,25 @@ private long lastFullBoundMicros = -1;
      * Kafka consumers cannot pass an idle segment without a bound on its append times. In a full journal, the bounds are as far apart as the
      * first of them is old, so a day takes 17 records of the final reserve.
      */
-private boolean advanceTimeInFullJournal(GetTailsAfterTime request) {
-long nowMicros = context.clock().getTimeMicros();
-long boundMicros = context.state().getMinAppendTimeMicros();
-if (boundMicros != lastFullBoundMicros) { // Another request has logged a bound, so the journal has had space since.
-firstFullBoundMicros = nowMicros;
-} else if (nowMicros - boundMicros < Math.max(boundMicros - firstFullBoundMicros, MIN_FULL_BOUND_INTERVAL_MICROS)) {
-return false;
-}
-if (nowMicros < request.timeMicros()) {
-return false;
-}
-appendService.advanceAppendTime(nowMicros);
-lastFullBoundMicros = nowMicros;
-return true;
-}
+    private boolean advanceTimeInFullJournal(GetTailsAfterTime request) {
+        long nowMicros = context.clock().getTimeMicros();
+        long boundMicros = context.state().getMinAppendTimeMicros();
+        if (boundMicros
+                != lastFullBoundMicros) { // Another request has logged a bound, so the journal has had space since.
+            firstFullBoundMicros = nowMicros;
+        } else if (nowMicros - boundMicros
+                < Math.max(boundMicros - firstFullBoundMicros, MIN_FULL_BOUND_INTERVAL_MICROS)) {
+            return false;
+        }
+        if (nowMicros < request.timeMicros()) {
+            return false;
+        }
+        appendService.advanceAppendTime(nowMicros);
+        lastFullBoundMicros = nowMicros;
+        return true;
+    }
 
-private boolean isJournalFull() {
+    private boolean isJournalFull() {
         return context.writer().getUncommittedBytes() >= context.budget().getAdmissibleRequestBytes();
     }
 
