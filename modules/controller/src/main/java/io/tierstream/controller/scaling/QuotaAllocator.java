@@ -8,6 +8,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -15,8 +16,18 @@ import java.util.function.LongUnaryOperator;
  * rate plus an equal part of what is unused or overdrawn, and never less than an equal part of the quota. Not thread-safe.
  */
 final class QuotaAllocator {
+    /** A container whose writers wait for the quota receives bursts. In a shorter time it can look idle, and lose its share. */
+    private static final long MIN_MEASURED_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+
     private final LongUnaryOperator quotaFinder;
+    private final Map<Integer, Measurement> measurementsByContainer = new TreeMap<>();
     private final Map<Integer, Map<Long, Double>> ratesByContainer = new TreeMap<>();
+
+    /** The sum of a container's reports since its rates were last computed. */
+    private static final class Measurement {
+        final Map<Long, Long> bytesByStream = new TreeMap<>();
+        long durationNanos;
+    }
 
     /** {@code quotaFinder} maps a stream id to its quota, or to 0. */
     QuotaAllocator(LongUnaryOperator quotaFinder) {
@@ -24,14 +35,21 @@ final class QuotaAllocator {
     }
 
     void recordReport(int containerId, LoadReport report) {
-        Map<Long, Double> rates = new TreeMap<>();
+        Measurement measurement = measurementsByContainer.computeIfAbsent(containerId, _ -> new Measurement());
+        measurement.durationNanos += report.intervalNanos();
         for (SegmentLoad load : report.segments()) {
             if (quotaFinder.applyAsLong(load.streamId()) > 0) {
-                double batchBytes = (double) (load.byteCount() + load.eventCount() * Long.BYTES);
-                rates.merge(
-                        load.streamId(), batchBytes * 1e9 / (double) Math.max(report.intervalNanos(), 1), Double::sum);
+                measurement.bytesByStream.merge(
+                        load.streamId(), load.byteCount() + load.eventCount() * Long.BYTES, Long::sum);
             }
         }
+        if (measurement.durationNanos < MIN_MEASURED_NANOS) {
+            return;
+        }
+        measurementsByContainer.remove(containerId);
+        Map<Long, Double> rates = new TreeMap<>();
+        measurement.bytesByStream.forEach(
+                (streamId, byteCount) -> rates.put(streamId, (double) byteCount * 1e9 / (double) measurement.durationNanos));
         ratesByContainer.put(containerId, rates);
     }
 
