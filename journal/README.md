@@ -22,6 +22,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 - [One append clock per store](append-clock.md)
 - [Transport](transport.md)
 - [Client: batching, rerouting and reader gating](client.md)
+- [The writer's slabs, credits and window](writer-path.md)
 - [Resident memory and overload](memory-budget.md)
 - [Messages and files that outgrow their limits](size-limits.md)
 

@@ -1,6 +1,7 @@
 # A backlog upload takes another stream's p99 past 20 ms with some seeds
 
-**Open.** Appends are late, and none is lost. It was measured only in the simulator.
+**No longer reproduced.** All 15 seeds pass since the changes to the sync mark, the entry cut and the [writer's window](../writer-path.md). Which of them
+did it was not isolated. Appends were late, and none was lost. It was measured only in the simulator.
 
 **Found by** `SurgeIsolationTest`, whose only seed gave 20.6 ms instead of 17.8 ms after the fix of [idle-container-uses-old-bucket-copy](idle-container-uses-old-bucket-copy.md).
 
@@ -20,5 +21,5 @@ Its gain is within the spread of the seeds, and the first seed passes only narro
 
 A first version of the tests dropped the assertion for that seed. A model reviewer rejected it as less strict.
 
-**Tests.** The workload is unchanged, and runs with seeds 1 to 15. `backlogUploadKeepsTheSteadyStreamsP99WithEverySeed` is expected to fail.
+**Tests.** The workload is unchanged, and runs with seeds 1 to 15. `backlogUploadKeepsTheSteadyStreamsP99WithEverySeed` requires the p99 of each.
 `backlogUploadDelaysSteadyStreamOnlyBriefly` requires that p99 of the first seed, as before, and of the median one, and the limits on the longest append and the upload rate of every seed.

@@ -16,7 +16,6 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.store.config.StoreConfig;
-import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;
 import io.tierstream.testkit.SimulatedWorld;
 import java.time.Duration;
@@ -85,7 +84,6 @@ class SurgeIsolationTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "backlog-upload-exceeds-p99", message = "the steady stream's p99 with each seed")
     void backlogUploadKeepsTheSteadyStreamsP99WithEverySeed() {
         assertThat(getUploadResults())
                 .as("the steady stream's p99 with each seed")
