@@ -48,8 +48,8 @@ final class QuotaAllocator {
         }
         measurementsByContainer.remove(containerId);
         Map<Long, Double> rates = new TreeMap<>();
-        measurement.bytesByStream.forEach(
-                (streamId, byteCount) -> rates.put(streamId, (double) byteCount * 1e9 / (double) measurement.durationNanos));
+        measurement.bytesByStream.forEach((streamId, byteCount) ->
+                rates.put(streamId, (double) byteCount * 1e9 / (double) measurement.durationNanos));
         ratesByContainer.put(containerId, rates);
     }
 
