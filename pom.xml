@@ -42,6 +42,8 @@
     </modules>
 
     <properties>
+        <!-- The scripts in bin pass the commit. -->
+        <tierstream.commit>unknown</tierstream.commit>
         <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
         <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
         <maven.compiler.release>25</maven.compiler.release>
@@ -374,6 +376,9 @@
                             <manifest>
                                 <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
                             </manifest>
+                            <manifestEntries>
+                                <Implementation-Version>${project.version}+${tierstream.commit}</Implementation-Version>
+                            </manifestEntries>
                         </archive>
                     </configuration>
                 </plugin>

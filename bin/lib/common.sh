@@ -70,5 +70,9 @@ run_maven() {
     command -v mvn >/dev/null ||
         exit_with_error "mvn is not on PATH; install Maven 3.8.7 or newer from https://maven.apache.org"
     touch "$runtime_root/build-started"
-    (cd "$root_directory" && mvn --batch-mode --no-transfer-progress "$@" </dev/null 9>&-)
+    local commit=unknown
+    if [[ -e $root_directory/.git ]]; then
+        commit=$(git -C "$root_directory" describe --always --dirty --abbrev=8 --exclude='*' 2>/dev/null) || commit=unknown
+    fi
+    (cd "$root_directory" && mvn --batch-mode --no-transfer-progress "-Dtierstream.commit=$commit" "$@" </dev/null 9>&-)
 }

@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.cli.cluster.ClusterProbe;
 import io.tierstream.cli.cluster.LocalCluster;
 import io.tierstream.cli.cluster.ManagedProcess;
@@ -45,6 +46,7 @@ final class ClusterReport {
             int id,
             Address address,
             String zone,
+            @Nullable String version,
             @Nullable String httpUrl,
             List<Role> roles,
             String state,
@@ -80,6 +82,7 @@ final class ClusterReport {
                             id,
                             member.node().address(),
                             member.node().zone(),
+                            member.node().getRelease().version(),
                             member.node().httpUrl(),
                             member.node().roles(),
                             getState(member),
@@ -134,6 +137,7 @@ final class ClusterReport {
                 "ready_container_count",
                 status == null ? null : ClusterProbe.getReadyContainers(status).size());
         report.put("under_replicated_extent_count", status == null ? null : status.underReplicatedExtentCount());
+        report.put("feature_level", status == null ? null : status.view().featureLevel());
         report.put("awaited", awaited);
         LocalCluster cluster = target.localCluster();
         report.put("object_store", cluster == null ? null : describeObjectStore(cluster));
@@ -182,10 +186,24 @@ final class ClusterReport {
                     ClusterProbe.getReadyContainers(status).size(),
                     status.view().containers().size(),
                     status.underReplicatedExtentCount());
+            printVersions(status.view());
         }
         awaited.forEach(description -> System.out.println("Awaited by " + description));
         System.out.println(problems.isEmpty() ? "The cluster is healthy." : "The cluster is not healthy:");
         problems.forEach(problem -> System.out.println("  " + JsonReports.formatProblem(problem)));
+    }
+
+    private static void printVersions(ClusterView view) {
+        Map<String, List<Integer>> nodeIdsByVersion = view.members().stream()
+                .map(Member::node)
+                .collect(Collectors.groupingBy(
+                        node -> node.getRelease().version(),
+                        TreeMap::new,
+                        Collectors.mapping(NodeInfo::nodeId, Collectors.toList())));
+        String versions = nodeIdsByVersion.entrySet().stream()
+                .map(entry -> entry.getKey() + (nodeIdsByVersion.size() == 1 ? "" : " on nodes " + entry.getValue()))
+                .collect(Collectors.joining(", "));
+        System.out.printf("Version: %s; feature level: %d%n", versions, view.featureLevel());
     }
 
     private Node describeLocalNode(LocalCluster cluster, int id, @Nullable Member member) throws IOException {
@@ -196,6 +214,7 @@ final class ClusterReport {
                 id,
                 config.getAdvertisedAddress(),
                 member == null ? "" : member.node().zone(),
+                member == null ? null : member.node().getRelease().version(),
                 config.findHttpUrl(),
                 pid == null || member == null
                         ? config.getValue(Settings.ROLES)
@@ -215,6 +234,7 @@ final class ClusterReport {
         fields.put("id", node.id);
         fields.put("address", node.address.toString());
         fields.put("zone", node.zone.isEmpty() ? null : node.zone);
+        fields.put("version", node.version);
         fields.put("pid", node.pid);
         fields.put("roles", node.getRoleNames());
         fields.put("state", node.state);

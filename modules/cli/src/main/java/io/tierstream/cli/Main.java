@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import io.tierstream.protocol.model.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tierstream.cli.output.StandardOutput;
@@ -78,9 +79,7 @@ public final class Main {
     static final class VersionProvider implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            String version =
-                    Objects.requireNonNullElse(Main.class.getPackage().getImplementationVersion(), "(not packaged)");
-            return new String[] {"tierstream " + version};
+            return new String[] {"tierstream %s (feature level %d)".formatted(Release.CURRENT.version(), Release.CURRENT.maxFeatureLevel())};
         }
     }
 

@@ -1,5 +1,7 @@
 package io.tierstream.cli;
 
+import io.tierstream.server.DataDirectory;
+import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.netty.JvmCheck;
@@ -37,7 +39,7 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Give one setting.")
     List<String> overrides = new ArrayList<>();
 
-    @Option(names = "--check", description = "Validate the settings, and exit without opening a port or a directory.")
+    @Option(names = "--check", description = "Validate the settings and the data directory's format, and exit. It changes nothing.")
     boolean checkOnly;
 
     @Option(names = "--list-settings", description = "Print every setting with its type and default, and exit.")
@@ -56,7 +58,13 @@ final class NodeCommand implements Callable<Integer> {
         parent.haltOnParentExit();
         NodeConfig config = NodeConfig.load(configFile, System.getenv(), overrides);
         if (checkOnly) {
+            int formatVersion = DataDirectory.readFormatVersion(config.getValue(Settings.DATA_DIRECTORY));
             System.out.printf("The settings of node %d are valid.%n", config.getValue(Settings.NODE_ID));
+            if (formatVersion > 0 && formatVersion < RecordCodec.MIN_VERSION) {
+                System.out.printf(
+                        "Its data has format.version=%d, and this release runs only beside nodes of version %d or later. Stop all nodes before you start it.%n",
+                        formatVersion, RecordCodec.MIN_VERSION);
+            }
             return ExitCode.OK;
         }
         SnappyLibrary.loadLibrary();

@@ -119,7 +119,7 @@ final class Leader {
         this.detector = detector;
         this.containers = containers;
         this.statusBuilder = new StatusBuilder(state.getCluster(), detector, health);
-        this.proposer = new Proposer(loop, log);
+        this.proposer = new Proposer(loop, log, () -> state.getView().featureLevel());
         var placement = new Placement(state, detector::isContainerReady, health::getWeight);
         this.membership = new MembershipManager(
                 config,

@@ -78,6 +78,9 @@ public final class NodeAgent {
     /** The latest refusal after which the agent asked the voters for their cluster. */
     private @Nullable Refusal queriedRefusal;
 
+    /** Whether a view has had this incarnation. */
+    private boolean joined;
+
     private boolean draining;
     private boolean warmingUp;
     private @Nullable Runnable drainCallback;
@@ -116,7 +119,7 @@ public final class NodeAgent {
 
         default void onFenceState(FenceState state) {}
 
-        /** The node belongs to another cluster, or its id is in use. The agent has closed itself. */
+        /** The node belongs to another cluster, its id is in use, or its release does not fit. The agent has closed itself. */
         void onRefused(TierstreamException cause);
     }
 
@@ -287,9 +290,15 @@ public final class NodeAgent {
 
     private void acceptView(ClusterView newView, Address source) {
         boolean foreign = !clusterId.isEmpty() && !clusterId.equals(newView.clusterId());
-        if (foreign || (view != null && newView.version() <= view.version())) {
+        if (closed || foreign || (view != null && newView.version() <= view.version())) {
             return;
         }
+        if (newView.featureLevel() > self.getRelease().maxFeatureLevel()) {
+            haltNode(new TierstreamException(
+                    ErrorCode.UNSUPPORTED_VERSION, self.getRelease().describeMismatch(newView.featureLevel())));
+            return;
+        }
+        joined |= findOwnMember(newView) != null;
         clusterId = newView.clusterId();
         view = newView;
         updateLinks(newView, source);
@@ -380,14 +389,14 @@ public final class NodeAgent {
         return links.stream().allMatch(link -> !addresses.contains(link.address) || link.getCurrentRefusal() != null);
     }
 
-    /** A minority of voters with another release does not stop the cluster. */
+    /** Only a node that has not joined can be the one with the wrong release, so no other is halted. */
     private void handleVersionRefusal(Failure refusal, List<Address> voters) {
         List<Address> incompatibleVoters = links.stream()
                 .filter(VoterLink::isVersionRefused)
                 .map(link -> link.address)
                 .filter(voters::contains)
                 .toList();
-        if (2 * incompatibleVoters.size() > voters.size()) {
+        if (!joined && 2 * incompatibleVoters.size() > voters.size()) {
             haltNode(new TierstreamException(
                     refusal.code(),
                     "the voters %s run another release, and answer: %s"
@@ -410,10 +419,13 @@ public final class NodeAgent {
 
     /** The controller has moved the containers by the update that marks the node as draining. */
     private boolean isDrained(ClusterView newView) {
+        Member member = findOwnMember(newView);
+        return member != null && member.state() == NodeState.DRAINING;
+    }
+
+    private @Nullable Member findOwnMember(ClusterView newView) {
         Member member = newView.findMember(self.nodeId());
-        return member != null
-                && member.node().incarnation() == self.incarnation()
-                && member.state() == NodeState.DRAINING;
+        return member != null && member.node().incarnation() == self.incarnation() ? member : null;
     }
 
     /** Stands in for a controller. A node that takes this one for a voter learns the actual ones from its view. */

@@ -361,7 +361,7 @@ class MembershipTest {
     }
 
     @Test
-    void haltsOnlyIfAMajorityOfTheVotersHasAnotherProtocolVersion() {
+    void haltsOnlyAJoiningNodeIfAMajorityOfTheVotersHasAnotherProtocolVersion() {
         TestNode node = cluster.startNode(4);
         cluster.waitForState(node, NodeState.UP);
 
@@ -369,7 +369,10 @@ class MembershipTest {
         assertThat(List.of(node, cluster.nodes.get(1), cluster.nodes.get(2))).allMatch(other -> other.refusal == null);
 
         replaceVoterWithAnotherRelease(2);
-        assertThat(node.refusal)
+        TestNode joiningNode = cluster.startNode(5);
+        cluster.world.runFor(Duration.ofSeconds(5));
+        assertThat(List.of(node, cluster.nodes.get(1))).allMatch(other -> other.refusal == null);
+        assertThat(joiningNode.refusal)
                 .hasMessageContainingAll(TestCluster.getAddress(2).toString(), "supports version 2");
     }
 

@@ -40,6 +40,7 @@ final class ClusterReports {
                 "ready_container_count",
                 containers.stream().filter(ContainerStatus::ready).count());
         fields.put("under_replicated_extent_count", status.underReplicatedExtentCount());
+        fields.put("feature_level", status.view().featureLevel());
         fields.put("awaited", JsonReports.listAwaited(status));
         Map<Integer, List<ContainerStatus>> containersByNode = containers.stream()
                 .collect(Collectors.groupingBy(container ->
@@ -99,6 +100,7 @@ final class ClusterReports {
         fields.put("address", node.address().toString());
         fields.put("http_url", node.httpUrl());
         fields.put("zone", node.zone());
+        fields.put("version", node.getRelease().version());
         fields.put("roles", node.roles().stream().map(JsonText::formatConstant).toList());
         fields.put(
                 "state",

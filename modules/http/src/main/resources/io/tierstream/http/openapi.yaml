@@ -300,6 +300,7 @@ paths:
                   container_count: {type: integer}
                   ready_container_count: {type: integer}
                   under_replicated_extent_count: {type: integer}
+                  feature_level: {type: integer}
                   awaited: {$ref: "#/components/schemas/Strings"}
                   nodes:
                     type: array
@@ -310,6 +311,7 @@ paths:
                         address: {type: string}
                         http_url: {type: [string, "null"]}
                         zone: {type: string}
+                        version: {type: string, description: The node's release and commit.}
                         roles: {$ref: "#/components/schemas/Strings"}
                         state: {type: string, enum: [up, draining, down, lost, unknown]}
                         controller_leader: {type: boolean}

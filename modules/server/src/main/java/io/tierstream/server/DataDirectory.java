@@ -1,5 +1,6 @@
 package io.tierstream.server;
 
+import io.tierstream.protocol.model.Release;
 import io.tierstream.controller.config.ControllerConfig.Voter;
 import io.tierstream.controller.ratis.ChecksummedFile;
 import io.tierstream.controller.ratis.SpaceReserve;
@@ -41,19 +42,21 @@ import org.slf4j.LoggerFactory;
  * raft/     a voter's log and snapshots
  * </pre>
  */
-final class DataDirectory implements AutoCloseable {
+public final class DataDirectory implements AutoCloseable {
 
     /** The space that the journal leaves for the Raft log, without which a voter cannot start. */
     private static final long HEADROOM_BYTES = 256 << 20;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final VersionedCodec TOKEN_CODEC = new VersionedCodec(2);
+    private static final String IDENTITY_FILE = "identity";
     private static final String TOKEN_FILE = "tokens";
     private static final String VOTER_PREFIX = "voter.";
 
     private final Path path;
     private final int nodeId;
     private final FileChannel lockFile;
+    private volatile int formatVersion = RecordCodec.MIN_VERSION;
     private String clusterId = "";
     private List<Voter> voters = List.of();
 
@@ -120,6 +123,16 @@ final class DataDirectory implements AutoCloseable {
     /** Records {@code newClusterId} durably. */
     synchronized void saveClusterId(String newClusterId) throws IOException {
         clusterId = newClusterId;
+        writeIdentity(voters);
+    }
+
+    /** Returns the cluster's feature level as the node last learned it. A release that lacks it refuses the directory. */
+    int getFormatVersion() {
+        return formatVersion;
+    }
+
+    synchronized void saveFormatVersion(int featureLevel) throws IOException {
+        formatVersion = Math.max(formatVersion, featureLevel);
         writeIdentity(voters);
     }
 
@@ -211,16 +224,9 @@ final class DataDirectory implements AutoCloseable {
             }
             return;
         }
-        var identity = new Properties();
-        try (Reader reader = Files.newBufferedReader(getIdentityPath())) {
-            identity.load(reader);
-        }
-        String version = identity.getProperty("format.version", "");
-        boolean outdated = IntStream.range(1, RecordCodec.FORMAT_VERSION)
-                .anyMatch(earlier -> version.equals(String.valueOf(earlier)));
-        if (!outdated) {
-            checkProperty(identity, "format.version", RecordCodec.FORMAT_VERSION);
-        }
+        Properties identity = readIdentity(path);
+        int storedVersion = parseFormatVersion(path, identity);
+        formatVersion = Math.max(storedVersion, RecordCodec.MIN_VERSION);
         checkProperty(identity, "node.id", nodeId);
         clusterId = identity.getProperty("cluster.id", "");
         try {
@@ -234,10 +240,38 @@ final class DataDirectory implements AutoCloseable {
         } catch (IllegalArgumentException exception) {
             throw createRefusal("has an invalid voter in its identity file: " + exception.getMessage());
         }
-        if (outdated) {
+        if (storedVersion < formatVersion) {
             // An earlier release must refuse the directory before this one writes any record to it.
             writeIdentity(voters);
         }
+    }
+
+    /**
+     * Returns the format version of the directory {@code path}, which may be in use, or 0 if it has no identity yet.
+     *
+     * @throws TierstreamException when this release cannot open it
+     */
+    public static int readFormatVersion(Path path) throws IOException {
+        return Files.exists(path.resolve(IDENTITY_FILE)) ? parseFormatVersion(path, readIdentity(path)) : 0;
+    }
+
+    private static Properties readIdentity(Path path) throws IOException {
+        var identity = new Properties();
+        try (Reader reader = Files.newBufferedReader(path.resolve(IDENTITY_FILE))) {
+            identity.load(reader);
+        }
+        return identity;
+    }
+
+    private static int parseFormatVersion(Path path, Properties identity) {
+        String text = identity.getProperty("format.version", "(missing)");
+        return IntStream.rangeClosed(1, RecordCodec.FORMAT_VERSION)
+                .filter(version -> text.equals(String.valueOf(version)))
+                .findAny()
+                .orElseThrow(() -> new TierstreamException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "data.directory=%s has format.version=%s, but this node has format.version=%d (version=%s); use a later release"
+                                .formatted(path, text, RecordCodec.FORMAT_VERSION, Release.CURRENT.version())));
     }
 
     private void checkProperty(Properties identity, String name, int expectedValue) {
@@ -253,7 +287,7 @@ final class DataDirectory implements AutoCloseable {
                 .collect(Collectors.joining());
         replaceFile(
                 getIdentityPath(),
-                ("format.version=" + RecordCodec.FORMAT_VERSION + "\nnode.id=" + nodeId + "\ncluster.id=" + clusterId
+                ("format.version=" + formatVersion + "\nnode.id=" + nodeId + "\ncluster.id=" + clusterId
                                 + "\n" + voterLines)
                         .getBytes(StandardCharsets.UTF_8));
     }
@@ -271,7 +305,7 @@ final class DataDirectory implements AutoCloseable {
     }
 
     private Path getIdentityPath() {
-        return path.resolve("identity");
+        return path.resolve(IDENTITY_FILE);
     }
 
     private static void syncDirectory(Path directory) throws IOException {

@@ -1,5 +1,6 @@
 package io.tierstream.server;
 
+import io.tierstream.protocol.model.Release;
 import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.protocol.model.NodeInfo;
@@ -49,7 +50,7 @@ public record NodeSpec(
                 config.getValue(Settings.ROLES),
                 config.hasRole(Role.STORE) ? config.getValue(Settings.CONTAINER_LOOP_COUNT) : 0,
                 config.getValue(Settings.KAFKA_PORT),
-                config.findHttpUrl());
+                config.findHttpUrl()).withRelease(Release.CURRENT);
         Map<Integer, ControllerConfig.Voter> votersById = new TreeMap<>();
         // Only the settings decide whether this node has the controller role.
         savedVoters.stream()

@@ -113,6 +113,19 @@ class DataDirectoryTest {
     }
 
     @Test
+    void recordsAHigherFeatureLevelThatThisReleaseThenRefuses() throws IOException {
+        assertThat(DataDirectory.readFormatVersion(path)).isZero();
+        try (DataDirectory directory = DataDirectory.open(path, 1)) {
+            assertThat(DataDirectory.readFormatVersion(path)).isEqualTo(4);
+
+            directory.saveFormatVersion(5);
+
+            assertThatThrownBy(() -> DataDirectory.readFormatVersion(path))
+                    .hasMessageContainingAll("format.version=5", "use a later release");
+        }
+    }
+
+    @Test
     void refusesDataWhoseOwnerIsUnknown() throws IOException {
         Files.createDirectory(path.resolve("journal"));
 

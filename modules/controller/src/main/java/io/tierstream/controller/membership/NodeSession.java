@@ -36,6 +36,10 @@ final class NodeSession {
         return heartbeat.node();
     }
 
+    boolean supportsFeatureLevel(ClusterView view) {
+        return getNode().getRelease().maxFeatureLevel() >= view.featureLevel();
+    }
+
     boolean belongsTo(ClusterView view) {
         return heartbeat.clusterId().isEmpty() || heartbeat.clusterId().equals(view.clusterId());
     }

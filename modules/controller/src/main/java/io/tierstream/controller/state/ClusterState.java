@@ -1,5 +1,6 @@
 package io.tierstream.controller.state;
 
+import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.controller.state.Command.Assignment;
 import io.tierstream.controller.state.Command.ReplaceExtents;
 import io.tierstream.controller.state.Command.UpdateCluster;
@@ -48,6 +49,10 @@ public final class ClusterState {
     private final SortedSet<Integer> suspendedVoterIds;
     private @Nullable PendingRestore pendingRestore;
     private AppendTimeBound appendTimeBound;
+
+    /** 0 in a cluster from before format version 4 that has never been finalized. */
+    private int featureLevel;
+
     private ClusterView view;
 
     /** An immutable copy. */
@@ -61,9 +66,10 @@ public final class ClusterState {
             List<Integer> drainingIds,
             @Since(3) @Nullable PendingRestore pendingRestore,
             @Since(4) List<Integer> suspendedVoterIds,
-            @Since(4) @Nullable AppendTimeBound viewBound) {
+            @Since(4) @Nullable AppendTimeBound viewBound,
+ @Since(4) int featureLevel) {
         static final Snapshot EMPTY =
-                new Snapshot("", 0, List.of(), List.of(), List.of(), List.of(), List.of(), null, List.of(), null);
+                new Snapshot("", 0, List.of(), List.of(), List.of(), List.of(), List.of(), null, List.of(), null, 0);
     }
 
     /** The view lists {@code initialVoters}, which come from the settings, until the voters have been recorded. */
@@ -73,6 +79,7 @@ public final class ClusterState {
         this.suspendedVoterIds = new TreeSet<>(snapshot.suspendedVoterIds);
         this.pendingRestore = snapshot.pendingRestore;
         this.appendTimeBound = Objects.requireNonNullElse(snapshot.viewBound, AppendTimeBound.NONE);
+        this.featureLevel = snapshot.featureLevel;
         this.view = createView(
                 snapshot.clusterId, snapshot.version, snapshot.members, snapshot.containers, snapshot.voterIds);
         this.extentsByContainer = new ArrayList<>(snapshot.extents);
@@ -220,8 +227,38 @@ public final class ClusterState {
                             member.state() != NodeState.LOST && member.node().restoreSourceSet());
             pendingRestore = awaited ? new PendingRestore(List.of()) : null;
         }
+        if (view.version() == 0) {
+            featureLevel = members.values().stream()
+                    .mapToInt(member -> member.node().getRelease().maxFeatureLevel())
+                    .min()
+                    .orElse(0);
+        }
         String clusterId = view.version() == 0 ? command.clusterId() : view.clusterId();
         replaceView(clusterId, List.copyOf(members.values()), List.copyOf(containers), view.voterIds());
+    }
+
+    /** Raises the feature level to the highest that any member supports. A node that is down counts with its last release. */
+    void finalizeUpgrade() {
+        List<NodeInfo> nodes = view.members().stream()
+                .filter(member -> member.state() != NodeState.LOST)
+                .map(Member::node)
+                .toList();
+        int targetLevel = nodes.stream()
+                .mapToInt(node -> node.getRelease().maxFeatureLevel())
+                .max()
+                .orElse(0);
+        List<String> outdatedNodes = nodes.stream()
+                .filter(node -> node.getRelease().maxFeatureLevel() < targetLevel)
+                .map(node -> "nodeId=%d has version=%s".formatted(node.nodeId(), node.getRelease().version()))
+                .toList();
+        if (!outdatedNodes.isEmpty()) {
+            throw Validation.createError("featureLevel=%d needs every node to be upgraded or declared lost, but %s"
+                    .formatted(targetLevel, String.join(", ", outdatedNodes)));
+        }
+        if (targetLevel > featureLevel) {
+            featureLevel = targetLevel;
+            replaceView(view.clusterId(), view.members(), view.containers(), view.voterIds());
+        }
     }
 
     /** The version changes too, so that an update that was planned without knowing of the drain is refused. */
@@ -361,7 +398,7 @@ public final class ClusterState {
                 List.copyOf(drainingIds),
                 pendingRestore,
                 getSuspendedVoterIds(),
-                view.appendTimeBound());
+                view.appendTimeBound(), featureLevel);
     }
 
     private Member getMember(int nodeId) {
@@ -401,6 +438,6 @@ public final class ClusterState {
                 containers,
                 voterIds,
                 pendingRestore,
-                appendTimeBound);
+                appendTimeBound, Math.max(featureLevel, RecordCodec.MIN_VERSION));
     }
 }

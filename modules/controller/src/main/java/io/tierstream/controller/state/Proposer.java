@@ -1,5 +1,6 @@
 package io.tierstream.controller.state;
 
+import java.util.function.IntSupplier;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Commits the commands of one leadership, in submission order. One entry is in flight at a time, and the commands that
- * arrive meanwhile share the next one. Confined to its event loop.
+ * arrive meanwhile share the next one. A command beyond the feature level is refused, since a voter of the previous release
+ * could not apply it. Confined to its event loop.
  */
 public final class Proposer {
     /** Leaves space for the entry's header and the length prefixes. */
@@ -32,6 +34,7 @@ public final class Proposer {
 
     private final EventLoop loop;
     private final ConsensusLog log;
+    private final IntSupplier featureLevel;
     private final Queue<Proposal> queue = new ArrayDeque<>();
     private List<Proposal> batch = List.of();
     private long entryId;
@@ -41,7 +44,8 @@ public final class Proposer {
 
     private record Proposal(Bytes command, Consumer<Message> callback) {}
 
-    public Proposer(EventLoop loop, ConsensusLog log) {
+    public Proposer(EventLoop loop, ConsensusLog log, IntSupplier featureLevel) {
+        this.featureLevel = featureLevel;
         this.loop = loop;
         this.log = log;
     }
@@ -52,7 +56,7 @@ public final class Proposer {
      */
     public void submitCommand(Command command, Consumer<Message> callback) {
         Bytes encoded = Bytes.wrap(RecordCodec.encodeToArray(Command.class, command));
-        Failure refusal = findRefusal(encoded.getLength());
+        Failure refusal = findRefusal(command, encoded.getLength());
         if (refusal != null) {
             loop.execute(() -> callback.accept(refusal));
             return;
@@ -96,9 +100,16 @@ public final class Proposer {
         return new Failure(ErrorCode.NOT_LEADER, "this voter no longer leads the controller");
     }
 
-    private @Nullable Failure findRefusal(int commandBytes) {
+    private @Nullable Failure findRefusal(Command command, int commandBytes) {
+        int level = featureLevel.getAsInt();
+        int requiredLevel = level < RecordCodec.FORMAT_VERSION ? RecordCodec.computeVersion(Command.class, command) : level;
         if (closed) {
             return createNotLeaderFailure();
+        } else if (requiredLevel > level) {
+            return new Failure(
+                    ErrorCode.UNSUPPORTED_VERSION,
+                    "the change needs featureLevel=%d, but the cluster has featureLevel=%d; upgrade every node, and run `tierstream cluster finalize-upgrade`"
+                            .formatted(requiredLevel, level));
         } else if (commandBytes > MAX_BATCH_BYTES) {
             return new Failure(
                     ErrorCode.INVALID_ARGUMENT,

@@ -47,7 +47,7 @@ class ClusterClockTest {
     private final SimulatedProcess process = world.startProcess("voter");
     private final EventLoop loop = process.createEventLoop();
     private final MetadataState state = new MetadataState(List.of(), new MetadataState.Observer() {});
-    private final Proposer proposer = new Proposer(loop, createLog());
+    private final Proposer proposer = new Proposer(loop, createLog(), () -> RecordCodec.FORMAT_VERSION);
     private final ControllerConfig config =
             ControllerConfig.createDefault(List.of(new Voter(1, new Address("voter", 1))));
     private final Set<Integer> recoveringNodeIds = new HashSet<>();

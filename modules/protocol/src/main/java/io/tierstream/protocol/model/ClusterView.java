@@ -1,5 +1,6 @@
 package io.tierstream.protocol.model;
 
+import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.codec.TypeId;
 import java.util.Collection;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param voterIds the node ids of {@code voters}; empty in the first views, in which those come from the settings
  * @param pendingRestore null unless the cluster awaits a restore, or has not finished one
  * @param appendTimeBound the latest one when this version was committed
+ * @param featureLevel the latest format version whose features may be used. It never decreases.
  */
 public record ClusterView(
         String clusterId,
@@ -23,7 +25,8 @@ public record ClusterView(
         List<Ownership> containers,
         List<Integer> voterIds,
         @Nullable PendingRestore pendingRestore,
-        AppendTimeBound appendTimeBound) {
+        AppendTimeBound appendTimeBound,
+        int featureLevel) {
     public static final int NO_NODE = -1;
 
     public ClusterView(
@@ -33,7 +36,7 @@ public record ClusterView(
             List<Member> members,
             List<Ownership> containers,
             List<Integer> voterIds) {
-        this(clusterId, version, voters, members, containers, voterIds, null, AppendTimeBound.NONE);
+        this(clusterId, version, voters, members, containers, voterIds, null, AppendTimeBound.NONE, RecordCodec.MIN_VERSION);
     }
 
     /** Creates a view of a cluster that has not recorded its voters yet. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param reopenedJournalIncarnation the incarnation of a journal replica that was reopened after an I/O error, or 0
  * @param restoreSourceSet whether the node has the setting {@code restore.cluster-id}
  * @param journalFailed whether {@code roles} lacks the journal role only because the replica is out of service
+ * @param release null in a registration before format version 4
  */
 public record NodeInfo(
         int nodeId,
@@ -28,7 +29,8 @@ public record NodeInfo(
         @Nullable String httpUrl,
         @Since(2) long reopenedJournalIncarnation,
         @Since(3) boolean restoreSourceSet,
-        @Since(3) boolean journalFailed) {
+        @Since(3) boolean journalFailed,
+        @Since(4) @Nullable Release release) {
     /** Describes a node whose journal replica has the incarnation of its process. */
     public NodeInfo(
             int nodeId,
@@ -39,7 +41,7 @@ public record NodeInfo(
             int containerCapacity,
             int kafkaPort,
             @Nullable String httpUrl) {
-        this(nodeId, incarnation, address, zone, roles, containerCapacity, kafkaPort, httpUrl, 0, false, false);
+        this(nodeId, incarnation, address, zone, roles, containerCapacity, kafkaPort, httpUrl, 0, false, false, Release.UNNAMED);
     }
 
     /** Describes a node without Kafka and HTTP listeners. */
@@ -66,7 +68,7 @@ public record NodeInfo(
                 httpUrl,
                 journalIncarnation,
                 restoreSourceSet,
-                journalFailed);
+                journalFailed, release);
     }
 
     public NodeInfo withRestoreSourceSet(boolean set) {
@@ -81,7 +83,15 @@ public record NodeInfo(
                 httpUrl,
                 reopenedJournalIncarnation,
                 set,
-                journalFailed);
+                journalFailed, release);
+    }
+
+    public NodeInfo withRelease(Release newRelease) {
+        return new NodeInfo(nodeId, incarnation, address, zone, roles, containerCapacity, kafkaPort, httpUrl, reopenedJournalIncarnation, restoreSourceSet, journalFailed, newRelease);
+    }
+
+    public Release getRelease() {
+        return release == null ? Release.UNKNOWN : release;
     }
 
     /** Returns this node while its journal replica is out of service. It gets no extents, but its zone keeps its slots. */
@@ -107,7 +117,7 @@ public record NodeInfo(
                 httpUrl,
                 reopenedJournalIncarnation,
                 restoreSourceSet,
-                newJournalFailed);
+                newJournalFailed, release);
     }
 
     public enum Role {
