@@ -1,11 +1,11 @@
 package io.tierstream.cli;
 
-import io.tierstream.protocol.model.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tierstream.cli.output.StandardOutput;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Release;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.text.TimeArgument;
 import io.tierstream.text.Units;
@@ -17,7 +17,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import picocli.CommandLine;
@@ -79,7 +78,10 @@ public final class Main {
     static final class VersionProvider implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"tierstream %s (feature level %d)".formatted(Release.CURRENT.version(), Release.CURRENT.maxFeatureLevel())};
+            return new String[] {
+                "tierstream %s (feature level %d)"
+                        .formatted(Release.CURRENT.version(), Release.CURRENT.maxFeatureLevel())
+            };
         }
     }
 

@@ -1,10 +1,10 @@
 package io.tierstream.cli;
 
-import io.tierstream.server.DataDirectory;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.netty.JvmCheck;
+import io.tierstream.server.DataDirectory;
 import io.tierstream.server.NodeProcess;
 import io.tierstream.server.SnappyLibrary;
 import io.tierstream.server.config.NodeConfig;
@@ -39,7 +39,9 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Give one setting.")
     List<String> overrides = new ArrayList<>();
 
-    @Option(names = "--check", description = "Validate the settings and the data directory's format, and exit. It changes nothing.")
+    @Option(
+            names = "--check",
+            description = "Validate the settings and the data directory's format, and exit. It changes nothing.")
     boolean checkOnly;
 
     @Option(names = "--list-settings", description = "Print every setting with its type and default, and exit.")

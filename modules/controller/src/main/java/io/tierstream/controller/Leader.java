@@ -30,6 +30,7 @@ import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
 import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
 import io.tierstream.protocol.message.ControllerMessage.Extents;
+import io.tierstream.protocol.message.ControllerMessage.FinalizeUpgrade;
 import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetExtents;
@@ -231,6 +232,7 @@ final class Leader {
             case RemoveNode(long requestToken, int removedId) ->
                 submitIfStateIsCurrent(
                         removedId, new Command.ApplyOnce(requestToken, new Command.RemoveMember(removedId)), reply);
+            case FinalizeUpgrade _ -> proposer.submitCommand(new Command.RaiseFeatureLevel(), reply);
             case ChangeVoters change -> runAfterBarrier(reply, () -> changeVoters(change, reply));
             default ->
                 throw Validation.createError("type=%s is not a controller request"

@@ -44,7 +44,8 @@ class FeatureLevelTest {
         cluster.waitForState(stoppedNode, NodeState.DOWN);
         setRelease(NEXT_RELEASE, 1, 2, 3);
 
-        assertThat(((Failure) cluster.callController(new FinalizeUpgrade())).message()).contains("nodeId=4");
+        assertThat(((Failure) cluster.callController(new FinalizeUpgrade())).message())
+                .contains("nodeId=4");
 
         assertThat(cluster.callController(new DeclareNodeLost(1, 4))).isEqualTo(new Success());
         assertThat(cluster.callController(new FinalizeUpgrade())).isEqualTo(new Success());
@@ -60,7 +61,9 @@ class FeatureLevelTest {
 
         assertThat(earlierNode.refusal).hasMessageContainingAll("featureLevel=" + (LEVEL + 1), "upgrade this node");
         assertThat(cluster.getView().findMember(4)).isNull();
-        assertThat(cluster.nodes.values()).filteredOn(node -> node.refusal != null).containsExactly(earlierNode);
+        assertThat(cluster.nodes.values())
+                .filteredOn(node -> node.refusal != null)
+                .containsExactly(earlierNode);
     }
 
     private void setRelease(Release release, int... nodeIds) {

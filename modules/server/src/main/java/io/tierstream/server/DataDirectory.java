@@ -1,6 +1,5 @@
 package io.tierstream.server;
 
-import io.tierstream.protocol.model.Release;
 import io.tierstream.controller.config.ControllerConfig.Voter;
 import io.tierstream.controller.ratis.ChecksummedFile;
 import io.tierstream.controller.ratis.SpaceReserve;
@@ -10,6 +9,7 @@ import io.tierstream.protocol.codec.VersionedCodec;
 import io.tierstream.protocol.message.SecurityMessage.TokenTableCopy;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Release;
 import io.tierstream.protocol.model.TierstreamException;
 import java.io.IOException;
 import java.io.Reader;
@@ -287,8 +287,8 @@ public final class DataDirectory implements AutoCloseable {
                 .collect(Collectors.joining());
         replaceFile(
                 getIdentityPath(),
-                ("format.version=" + formatVersion + "\nnode.id=" + nodeId + "\ncluster.id=" + clusterId
-                                + "\n" + voterLines)
+                ("format.version=" + formatVersion + "\nnode.id=" + nodeId + "\ncluster.id=" + clusterId + "\n"
+                                + voterLines)
                         .getBytes(StandardCharsets.UTF_8));
     }
 

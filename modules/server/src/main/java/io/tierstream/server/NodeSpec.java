@@ -1,10 +1,10 @@
 package io.tierstream.server;
 
-import io.tierstream.protocol.model.Release;
 import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.protocol.model.Release;
 import io.tierstream.server.config.NodeConfig;
 import io.tierstream.server.config.Settings;
 import io.tierstream.store.config.CatalogConfig;
@@ -43,14 +43,15 @@ public record NodeSpec(
             String clusterId,
             List<ControllerConfig.Voter> savedVoters) {
         var self = new NodeInfo(
-                config.getValue(Settings.NODE_ID),
-                incarnation,
-                config.getAdvertisedAddress(),
-                config.getValue(Settings.ZONE),
-                config.getValue(Settings.ROLES),
-                config.hasRole(Role.STORE) ? config.getValue(Settings.CONTAINER_LOOP_COUNT) : 0,
-                config.getValue(Settings.KAFKA_PORT),
-                config.findHttpUrl()).withRelease(Release.CURRENT);
+                        config.getValue(Settings.NODE_ID),
+                        incarnation,
+                        config.getAdvertisedAddress(),
+                        config.getValue(Settings.ZONE),
+                        config.getValue(Settings.ROLES),
+                        config.hasRole(Role.STORE) ? config.getValue(Settings.CONTAINER_LOOP_COUNT) : 0,
+                        config.getValue(Settings.KAFKA_PORT),
+                        config.findHttpUrl())
+                .withRelease(Release.CURRENT);
         Map<Integer, ControllerConfig.Voter> votersById = new TreeMap<>();
         // Only the settings decide whether this node has the controller role.
         savedVoters.stream()

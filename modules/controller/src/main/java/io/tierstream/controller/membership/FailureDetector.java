@@ -272,7 +272,8 @@ public final class FailureDetector {
         for (NodeSession session : sessions.values()) {
             if (isLive(session)
                     && session.belongsTo(view)
-                    && (awaitingIncluded || (session.heartbeat.awaited().isEmpty() && session.supportsFeatureLevel(view)))) {
+                    && (awaitingIncluded
+                            || (session.heartbeat.awaited().isEmpty() && session.supportsFeatureLevel(view)))) {
                 selected.merge(session.getNode().nodeId(), session, (older, newer) -> {
                     boolean reconnected =
                             older.getNode().incarnation() == newer.getNode().incarnation();

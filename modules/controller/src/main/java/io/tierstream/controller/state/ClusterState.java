@@ -1,9 +1,9 @@
 package io.tierstream.controller.state;
 
-import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.controller.state.Command.Assignment;
 import io.tierstream.controller.state.Command.ReplaceExtents;
 import io.tierstream.controller.state.Command.UpdateCluster;
+import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.message.ControllerMessage.Drain;
 import io.tierstream.protocol.message.ControllerMessage.Extents;
@@ -67,7 +67,7 @@ public final class ClusterState {
             @Since(3) @Nullable PendingRestore pendingRestore,
             @Since(4) List<Integer> suspendedVoterIds,
             @Since(4) @Nullable AppendTimeBound viewBound,
- @Since(4) int featureLevel) {
+            @Since(4) int featureLevel) {
         static final Snapshot EMPTY =
                 new Snapshot("", 0, List.of(), List.of(), List.of(), List.of(), List.of(), null, List.of(), null, 0);
     }
@@ -249,7 +249,8 @@ public final class ClusterState {
                 .orElse(0);
         List<String> outdatedNodes = nodes.stream()
                 .filter(node -> node.getRelease().maxFeatureLevel() < targetLevel)
-                .map(node -> "nodeId=%d has version=%s".formatted(node.nodeId(), node.getRelease().version()))
+                .map(node -> "nodeId=%d has version=%s"
+                        .formatted(node.nodeId(), node.getRelease().version()))
                 .toList();
         if (!outdatedNodes.isEmpty()) {
             throw Validation.createError("featureLevel=%d needs every node to be upgraded or declared lost, but %s"
@@ -398,7 +399,8 @@ public final class ClusterState {
                 List.copyOf(drainingIds),
                 pendingRestore,
                 getSuspendedVoterIds(),
-                view.appendTimeBound(), featureLevel);
+                view.appendTimeBound(),
+                featureLevel);
     }
 
     private Member getMember(int nodeId) {
@@ -438,6 +440,7 @@ public final class ClusterState {
                 containers,
                 voterIds,
                 pendingRestore,
-                appendTimeBound, Math.max(featureLevel, RecordCodec.MIN_VERSION));
+                appendTimeBound,
+                Math.max(featureLevel, RecordCodec.MIN_VERSION));
     }
 }

@@ -48,6 +48,10 @@ public sealed interface Command {
     @TypeId(20)
     record SetDraining(int nodeId, boolean draining) implements Command {}
 
+    /** Raises the feature level to that of the members' release, if they all support it. */
+    @TypeId(1190)
+    record RaiseFeatureLevel() implements Command {}
+
     @TypeId(21)
     record RemoveMember(int nodeId) implements Command {}
 

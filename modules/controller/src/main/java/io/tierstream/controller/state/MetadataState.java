@@ -130,6 +130,7 @@ public final class MetadataState {
                 case Command.UpdateCluster update -> cluster.updateCluster(update, streams.isUnused());
                 case Command.MarkNodeLost(int nodeId) -> cluster.markNodeLost(nodeId, streams.isUnused());
                 case Command.SetDraining(int nodeId, boolean draining) -> cluster.setDraining(nodeId, draining);
+                case Command.RaiseFeatureLevel _ -> cluster.finalizeUpgrade();
                 case Command.RemoveMember(int nodeId) -> cluster.removeMember(nodeId);
                 case Command.RecordVoters(List<Integer> voterIds) -> cluster.recordVoters(voterIds);
                 case Command.SetVoterSuspended(int nodeId, boolean suspended) ->

@@ -1,6 +1,5 @@
 package io.tierstream.controller.state;
 
-import java.util.function.IntSupplier;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,7 +102,8 @@ public final class Proposer {
 
     private @Nullable Failure findRefusal(Command command, int commandBytes) {
         int level = featureLevel.getAsInt();
-        int requiredLevel = level < RecordCodec.FORMAT_VERSION ? RecordCodec.computeVersion(Command.class, command) : level;
+        int requiredLevel =
+                level < RecordCodec.FORMAT_VERSION ? RecordCodec.computeVersion(Command.class, command) : level;
         if (closed) {
             return createNotLeaderFailure();
         } else if (requiredLevel > level) {

@@ -298,6 +298,7 @@ public final class AccessRules {
                 ControllerMessage.RemoveNode.class,
                 ControllerMessage.ChangeVoters.class,
                 ClockMessage.ConfirmClocks.class,
+                ControllerMessage.FinalizeUpgrade.class,
                 RestoreMessage.ClaimBucket.class,
                 RestoreMessage.BeginRestore.class,
                 RestoreMessage.ListManifestStreams.class,

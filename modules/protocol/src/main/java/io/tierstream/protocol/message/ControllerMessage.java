@@ -378,6 +378,10 @@ public sealed interface ControllerMessage extends Message {
     record ChangeVoters(long requestToken, List<Integer> addedIds, List<Integer> removedIds)
             implements ControllerMessage {}
 
+    /** Raises the feature level to that of the nodes' release, after which no node can go back. The result is {@link Success}. */
+    @TypeId(1190)
+    record FinalizeUpgrade() implements ControllerMessage {}
+
     /**
      * A call between voters, on their Raft ports only.
      *
@@ -387,14 +391,18 @@ public sealed interface ControllerMessage extends Message {
     @TypeId(150)
     record RaftCall(String clusterId, RaftMethod method, Bytes body) implements ControllerMessage {}
 
-    /** Encoded by ordinal: add constants only at the end. */
     enum RaftMethod {
         /** The result is {@link VoterState}. The result of each method of the Raft library is {@link RaftReply}. */
+        @TypeId(0)
         GET_VOTER_STATE,
+        @TypeId(1)
         REQUEST_VOTE,
+        @TypeId(2)
         APPEND_ENTRIES,
+        @TypeId(3)
         INSTALL_SNAPSHOT,
         /** Asks the leader to commit an empty entry. The result is {@link BarrierCommitted}. */
+        @TypeId(4)
         COMMIT_BARRIER
     }
 

@@ -25,6 +25,7 @@ public sealed interface DeadlineMessage extends Message {
                 ControllerMessage.SetNodeDraining.class,
                 ControllerMessage.RemoveNode.class,
                 ControllerMessage.ChangeVoters.class,
+                ControllerMessage.FinalizeUpgrade.class,
                 RetentionMessage.TruncateStream.class,
                 RetentionMessage.DeleteStream.class,
                 ClockMessage.ConfirmClocks.class,

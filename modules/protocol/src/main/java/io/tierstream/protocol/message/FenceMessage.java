@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface FenceMessage extends Message {
     /** How far a new owner has come with the first bucket. The phase of a cluster is the least of its containers. */
     enum Phase {
+        @TypeId(0)
         UNCHECKED,
         /**
          * The bucket has shown no later history than the log. A cluster serves from this phase on, and also enters it if no store
@@ -20,8 +21,10 @@ public sealed interface FenceMessage extends Message {
          */
         COMPARED,
         /** The log contains every record and manifest of the container, and the bucket has those that the log names. */
+        @TypeId(1)
         CHECKED,
         /** The owner has also appended a record, so no other copy of its log can continue. */
+        @TypeId(2)
         EXTENDED
     }
 

@@ -36,7 +36,16 @@ public record ClusterView(
             List<Member> members,
             List<Ownership> containers,
             List<Integer> voterIds) {
-        this(clusterId, version, voters, members, containers, voterIds, null, AppendTimeBound.NONE, RecordCodec.MIN_VERSION);
+        this(
+                clusterId,
+                version,
+                voters,
+                members,
+                containers,
+                voterIds,
+                null,
+                AppendTimeBound.NONE,
+                RecordCodec.MIN_VERSION);
     }
 
     /** Creates a view of a cluster that has not recorded its voters yet. */

@@ -41,7 +41,19 @@ public record NodeInfo(
             int containerCapacity,
             int kafkaPort,
             @Nullable String httpUrl) {
-        this(nodeId, incarnation, address, zone, roles, containerCapacity, kafkaPort, httpUrl, 0, false, false, Release.UNNAMED);
+        this(
+                nodeId,
+                incarnation,
+                address,
+                zone,
+                roles,
+                containerCapacity,
+                kafkaPort,
+                httpUrl,
+                0,
+                false,
+                false,
+                Release.UNNAMED);
     }
 
     /** Describes a node without Kafka and HTTP listeners. */
@@ -68,7 +80,8 @@ public record NodeInfo(
                 httpUrl,
                 journalIncarnation,
                 restoreSourceSet,
-                journalFailed, release);
+                journalFailed,
+                release);
     }
 
     public NodeInfo withRestoreSourceSet(boolean set) {
@@ -83,11 +96,24 @@ public record NodeInfo(
                 httpUrl,
                 reopenedJournalIncarnation,
                 set,
-                journalFailed, release);
+                journalFailed,
+                release);
     }
 
     public NodeInfo withRelease(Release newRelease) {
-        return new NodeInfo(nodeId, incarnation, address, zone, roles, containerCapacity, kafkaPort, httpUrl, reopenedJournalIncarnation, restoreSourceSet, journalFailed, newRelease);
+        return new NodeInfo(
+                nodeId,
+                incarnation,
+                address,
+                zone,
+                roles,
+                containerCapacity,
+                kafkaPort,
+                httpUrl,
+                reopenedJournalIncarnation,
+                restoreSourceSet,
+                journalFailed,
+                newRelease);
     }
 
     public Release getRelease() {
@@ -117,7 +143,8 @@ public record NodeInfo(
                 httpUrl,
                 reopenedJournalIncarnation,
                 restoreSourceSet,
-                newJournalFailed, release);
+                newJournalFailed,
+                release);
     }
 
     public enum Role {

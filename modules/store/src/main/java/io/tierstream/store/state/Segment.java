@@ -1,6 +1,7 @@
 package io.tierstream.store.state;
 
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.message.SegmentMessage.SegmentUsage;
@@ -60,10 +61,12 @@ public final class Segment {
     /** Follows from the log alone, unlike the expiry of the entries, so that all owners finish the segment together. */
     private boolean handoffRetained;
 
-    /** Encoded by ordinal. */
     public enum Status {
+        @TypeId(0)
         PENDING,
+        @TypeId(1)
         ACTIVE,
+        @TypeId(2)
         SEALED
     }
 
