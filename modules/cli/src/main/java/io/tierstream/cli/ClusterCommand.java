@@ -101,6 +101,21 @@ final class ClusterCommand {
     }
 
     @Command(
+            name = "finalize-upgrade",
+            description = "Enable the features of the release to which all nodes have been upgraded.",
+            footer = {
+                "%nUntil then, any node can go back to the previous release. Afterwards, none can.",
+                "%nExample:",
+                "  tierstream cluster finalize-upgrade"
+            })
+    void finalizeUpgrade(@Mixin DirectoryOption directory, @Mixin ConnectionOptions connection) throws IOException {
+        try (TierstreamClient client = ClusterTarget.connectClient(directory, connection)) {
+            client.getAdmin().finalizeUpgrade();
+            System.out.printf("The feature level is %d.%n", client.getAdmin().getClusterStatus().view().featureLevel());
+        }
+    }
+
+    @Command(
             name = "change-voters",
             description = "Add, remove or replace controller voters.",
             footer = {

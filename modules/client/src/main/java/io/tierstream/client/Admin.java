@@ -165,6 +165,12 @@ public interface Admin {
      */
     void confirmClocks();
 
+    /**
+     * Enables the features of the nodes' release, after which no node can go back to an earlier one. Refused while any node that is
+     * not declared lost has an earlier release.
+     */
+    void finalizeUpgrade();
+
     /** Creates a token. The result is the only copy of its secret. Like the other token methods, it needs {@link Permission#CLUSTER_ADMIN}. */
     Token createToken(String principal, List<Permission> permissions);
 

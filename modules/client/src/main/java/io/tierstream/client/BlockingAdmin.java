@@ -173,6 +173,11 @@ final class BlockingAdmin implements Admin {
     }
 
     @Override
+    public void finalizeUpgrade() {
+        runAdminOperation(operations -> operations.finalizeUpgrade());
+    }
+
+    @Override
     public void confirmClocks() {
         runAdminOperation(operations -> operations.confirmClocks());
     }

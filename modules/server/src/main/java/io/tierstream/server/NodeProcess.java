@@ -468,6 +468,9 @@ public final class NodeProcess implements AutoCloseable {
 
         @Override
         public void onViewChanged(ClusterView view) {
+            if (view.featureLevel() > dataDirectory.getFormatVersion()) {
+                identityWriter.submitWrite(() -> dataDirectory.saveFormatVersion(view.featureLevel()));
+            }
             if (icebergService != null) {
                 icebergService.onViewChanged(view);
             }

@@ -1,5 +1,6 @@
 package io.tierstream.client.admin;
 
+import io.tierstream.protocol.message.ControllerMessage.FinalizeUpgrade;
 import io.tierstream.client.Admin;
 import io.tierstream.client.RestoreResult;
 import io.tierstream.client.StreamDescription;
@@ -375,6 +376,10 @@ public final class AdminOperations {
 
     public CompletableFuture<Void> setNodeDraining(int nodeId, boolean draining) {
         return sendCommand(new SetNodeDraining(createToken(), nodeId, draining));
+    }
+
+    public CompletableFuture<Void> finalizeUpgrade() {
+        return sendCommand(new FinalizeUpgrade());
     }
 
     public CompletableFuture<Void> confirmClocks() {
