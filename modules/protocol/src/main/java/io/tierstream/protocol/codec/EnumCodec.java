@@ -22,12 +22,11 @@ final class EnumCodec {
         for (int index = 0; index < values.length; index++) {
             Field field = getField((Enum<?>) values[index]);
             TypeId typeId = field.getAnnotation(TypeId.class);
-            int id = typeId == null ? index : typeId.value();
-            if (valuesById.put(id, values[index]) != null) {
+            if (typeId == null || valuesById.put(typeId.value(), values[index]) != null) {
                 throw new IllegalStateException(
                         "constant=%s of type=%s needs a unique @TypeId".formatted(field.getName(), type.getName()));
             }
-            constantsByOrdinal[index] = new Constant(id, field.getAnnotation(Since.class));
+            constantsByOrdinal[index] = new Constant(typeId.value(), field.getAnnotation(Since.class));
             constantsByName.put(field.getName(), constantsByOrdinal[index]);
         }
     }

@@ -19,6 +19,7 @@ public sealed interface FenceMessage extends Message {
          * The bucket has shown no later history than the log. A cluster serves from this phase on, and also enters it if no store
          * reaches the bucket.
          */
+        @TypeId(3)
         COMPARED,
         /** The log contains every record and manifest of the container, and the bucket has those that the log names. */
         @TypeId(1)

@@ -63,5 +63,6 @@ public enum ProblemCode {
     TIERING_DELAYED,
     @TypeId(27)
     CONTAINERS_AWAITED,
+    @TypeId(28)
     NODE_SLOW
 }
