@@ -111,7 +111,9 @@ final class ClusterCommand {
     void finalizeUpgrade(@Mixin DirectoryOption directory, @Mixin ConnectionOptions connection) throws IOException {
         try (TierstreamClient client = ClusterTarget.connectClient(directory, connection)) {
             client.getAdmin().finalizeUpgrade();
-            System.out.printf("The feature level is %d.%n", client.getAdmin().getClusterStatus().view().featureLevel());
+            System.out.printf(
+                    "The feature level is %d.%n",
+                    client.getAdmin().getClusterStatus().view().featureLevel());
         }
     }
 

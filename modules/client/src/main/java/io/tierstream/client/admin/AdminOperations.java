@@ -1,6 +1,5 @@
 package io.tierstream.client.admin;
 
-import io.tierstream.protocol.message.ControllerMessage.FinalizeUpgrade;
 import io.tierstream.client.Admin;
 import io.tierstream.client.RestoreResult;
 import io.tierstream.client.StreamDescription;
@@ -18,6 +17,7 @@ import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
 import io.tierstream.protocol.message.ControllerMessage.DeclareNodeLost;
+import io.tierstream.protocol.message.ControllerMessage.FinalizeUpgrade;
 import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
