@@ -116,7 +116,7 @@ class VoterLossIT {
         for (int nodeId : List.of(1, 2)) {
             Directories.copyRecursively(getRaftDirectory(nodeId), directory.resolve("old-raft-" + nodeId));
         }
-        launchNodes(1, 2, 3);
+        cluster.start();
         commands.runCommand("stream create later --timeout 60s");
         killNodes();
         for (int nodeId : List.of(1, 2)) {
