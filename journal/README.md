@@ -17,6 +17,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 - [The tail reader's cost for each event](tail-reader.md)
 - [As few containers as the load needs](container-packing.md)
 - [The container's pipeline](container-pipeline.md)
+- [The container's cost for each event](append-pipeline.md)
 - [Deduplication](deduplication.md)
 - [Fingerprints that verify a resend](fingerprints.md)
 - [One append clock per store](append-clock.md)
