@@ -48,6 +48,7 @@ saturates between 1,000,000 and 1,100,000.
 
 The next design would take decompression off the containers: keep only the packed form in the cache, and decompress in the encoder, straight
 into the page. Half as many containers would then suffice. It needs another answer to an undecodable value than validation before logging.
+[append-pipeline.md](append-pipeline.md) describes that design, which replaced this one.
 
 ## The generator
 
