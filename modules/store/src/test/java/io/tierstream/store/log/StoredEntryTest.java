@@ -67,7 +67,9 @@ class StoredEntryTest {
             storedFlags.add(LogEntry.getFlags(stored));
 
             for (ByteBuf entry : List.of(cached, LogEntry.retainUncompressed(stored))) {
-                assertThat(LogEntry.getPlainLength(entry)).as("seed=%d", seed).isEqualTo(expectedBlocks.readableBytes());
+                assertThat(LogEntry.getPlainLength(entry))
+                        .as("seed=%d", seed)
+                        .isEqualTo(expectedBlocks.readableBytes());
                 assertThat(ByteBufUtil.getBytes(LogEntry.slicePayload(LogEntry.retainPlain(entry))))
                         .as("seed=%d", seed)
                         .isEqualTo(ByteBufUtil.getBytes(expectedBlocks));
@@ -88,7 +90,8 @@ class StoredEntryTest {
     void admitsNoSecondDictionaryForASlotToAnEntry() {
         compressor = new EntryCompressor();
         LoggedDictionary first = DICTIONARIES.getFirst();
-        var replacement = new LoggedDictionary(first.slot(), 65, DICTIONARIES.getLast().content());
+        var replacement =
+                new LoggedDictionary(first.slot(), 65, DICTIONARIES.getLast().content());
         addPackedBlock(first, new Random(1));
 
         assertThat(builder.canAddBlock(100, first)).isTrue();
@@ -101,14 +104,16 @@ class StoredEntryTest {
     private static List<Long> listLastSequences(ByteBuf entry) {
         List<Long> sequences = new ArrayList<>();
         LoggedSequences.visitBlocks(
-                entry, (_, plainEntry, blockIndex, _) -> sequences.add(EventBlock.getLastSequence(plainEntry, blockIndex)));
+                entry,
+                (_, plainEntry, blockIndex, _) -> sequences.add(EventBlock.getLastSequence(plainEntry, blockIndex)));
         return sequences;
     }
 
     private void addBlock(BlockKind kind, Random random) {
         switch (kind) {
             case PACKED -> addPackedBlock(DICTIONARIES.get(random.nextInt(DICTIONARIES.size())), random);
-            case TEXT -> addPlainBlock(createText(9).repeat(1 + random.nextInt(4)).getBytes(UTF_8), random);
+            case TEXT ->
+                addPlainBlock(createText(9).repeat(1 + random.nextInt(4)).getBytes(UTF_8), random);
             case RANDOM -> {
                 byte[] value = new byte[random.nextInt(300)];
                 random.nextBytes(value);
@@ -117,7 +122,8 @@ class StoredEntryTest {
             case KAFKA -> {
                 var records = new SimpleRecord[2 + random.nextInt(6)];
                 Arrays.fill(records, new SimpleRecord(1, KEY, createText(8).getBytes(UTF_8)));
-                ByteBuffer buffer = MemoryRecords.withRecords(Compression.gzip().build(), records).buffer();
+                ByteBuffer buffer = MemoryRecords.withRecords(Compression.gzip().build(), records)
+                        .buffer();
                 Bytes batch = Bytes.wrap(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(buffer)));
                 byte[] plain = ByteBufUtil.getBytes(KafkaBatches.convertForwardedBatch(batch));
                 var events = new AcceptedEvents(Unpooled.wrappedBuffer(plain), batch);
@@ -140,7 +146,8 @@ class StoredEntryTest {
     }
 
     private void addNativeBlock(byte[] record, byte[] plain, LoggedDictionary dictionary, Random random) {
-        var events = new AcceptedEvents(Unpooled.buffer().writeLong(++nextSequence).writeBytes(record), null);
+        var events =
+                new AcceptedEvents(Unpooled.buffer().writeLong(++nextSequence).writeBytes(record), null);
         events.setRecords(Long.BYTES, Long.BYTES + record.length, plain.length - record.length, dictionary);
         events.setSequences(1, nextSequence, 0);
         builder.addSequences("writer", events);
@@ -153,10 +160,12 @@ class StoredEntryTest {
         int eventCount = events.getEventCount();
         long sequence = events.getLastSequence();
         ByteBuf output = builder.reserveBytes(EventBlock.HEADER_BYTES + events.getPackedBytes());
-        EventBlock.writeHeader(output, events.getPackedBytes(), eventCount, segmentId, offsets[segmentId], 7, sequence, 1);
+        EventBlock.writeHeader(
+                output, events.getPackedBytes(), eventCount, segmentId, offsets[segmentId], 7, sequence, 1);
         builder.addRecords(events);
         compressor.addBlock(events);
-        EventBlock.writeHeader(expectedBlocks, plainRecords.length, eventCount, segmentId, offsets[segmentId], 7, sequence, 1);
+        EventBlock.writeHeader(
+                expectedBlocks, plainRecords.length, eventCount, segmentId, offsets[segmentId], 7, sequence, 1);
         expectedBlocks.writeBytes(plainRecords);
         offsets[segmentId] += eventCount;
     }
@@ -166,6 +175,9 @@ class StoredEntryTest {
     }
 
     private static String createText(int seed) {
-        return new Random(seed).ints(400, 'a', 'z').mapToObj(Character::toString).collect(Collectors.joining());
+        return new Random(seed)
+                .ints(400, 'a', 'z')
+                .mapToObj(Character::toString)
+                .collect(Collectors.joining());
     }
 }
