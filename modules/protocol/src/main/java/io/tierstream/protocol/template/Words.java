@@ -28,7 +28,7 @@ public final class Words {
 
     /** Returns the mask of the first {@code byteCount} bytes, which may be outside [0, 8]. */
     static long createMask(int byteCount) {
-        return byteCount >= Long.BYTES ? -1 : (1L << Byte.SIZE * Math.max(0, byteCount)) - 1;
+        return byteCount >= Long.BYTES ? -1 : (1L << (Byte.SIZE * Math.max(0, byteCount))) - 1;
     }
 
     /** Returns the number of zero bytes at the start of {@code word}. */
