@@ -4,6 +4,7 @@ import io.tierstream.protocol.codec.AttemptBackoff;
 import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.message.AppendMessage.DictionaryOffered;
 import io.tierstream.protocol.model.Bytes;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,7 @@ final class ValuePacker {
         // A late offer can be meant for the previous user of the handle.
         if (offer.streamId() == streamId && offer.timeMicros() > dictionaryTimeMicros) {
             dictionaryTimeMicros = offer.timeMicros();
-            if (!offer.dictionary().equals(dictionary)) { // Another instance would end the slab, and be sent again.
+            if (!Objects.equals(offer.dictionary(), dictionary)) { // Another instance would end the slab, and be sent again.
                 dictionary = offer.dictionary();
             }
         }
