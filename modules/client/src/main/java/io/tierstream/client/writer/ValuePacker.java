@@ -45,7 +45,8 @@ final class ValuePacker {
         // A late offer can be meant for the previous user of the handle.
         if (offer.streamId() == streamId && offer.timeMicros() > dictionaryTimeMicros) {
             dictionaryTimeMicros = offer.timeMicros();
-            if (!Objects.equals(offer.dictionary(), dictionary)) { // Another instance would end the slab, and be sent again.
+            if (!Objects.equals(
+                    offer.dictionary(), dictionary)) { // Another instance would end the slab, and be sent again.
                 dictionary = offer.dictionary();
             }
         }
