@@ -283,13 +283,21 @@ public final class Settings {
             "path",
             "Whether a bucket's name is in the path or in the host name of a request.");
 
+    public static final Setting<Optional<String>> OBJECT_STORE_ENCRYPTION = defineOptional(
+            "object-store.encryption",
+            SettingType.ofChoice(List.of("AES256", "aws:kms", "aws:kms:dsse")),
+            "The server-side encryption that each upload requests. Without it, the bucket's default applies.");
+
+    public static final Setting<Optional<String>> OBJECT_STORE_KMS_KEY_ID = defineOptional(
+            "object-store.kms-key-id", SettingType.TEXT, "The key for `aws:kms` and `aws:kms:dsse`.");
+
     public static final Setting<Optional<String>> OBJECT_STORE_BUCKET = defineOptional(
             "object-store.bucket", SettingType.TEXT, "The existing bucket for chunks. Required on a store node.");
 
     public static final Setting<Optional<List<URI>>> OBJECT_STORE_EXTRA_BUCKETS = defineOptional(
             "object-store.extra-buckets",
             SettingType.BUCKET_URLS,
-            "Further empty buckets, at any endpoints, that share the chunks. The same on every node, and fixed at the first start.");
+            "Further empty buckets that share the chunks. SQL engines need one endpoint for all. The same on every node, and fixed at the first start.");
 
     public static final Setting<Optional<String>> RESTORE_CLUSTER_ID = defineOptional(
             "restore.cluster-id",

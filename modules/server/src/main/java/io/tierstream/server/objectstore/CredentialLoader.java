@@ -40,6 +40,7 @@ final class CredentialLoader implements AwsCredentialsProvider {
     private @Nullable AwsCredentialsProvider provider;
 
     private volatile @Nullable AwsCredentials credentials;
+    private volatile boolean renewalRequested;
 
     /** Why the last attempt failed, or null if it succeeded. */
     private volatile @Nullable String failureMessage;
@@ -74,18 +75,33 @@ final class CredentialLoader implements AwsCredentialsProvider {
         return current;
     }
 
+    /** The service has refused the credentials as expired, which a provider with a slow clock does not know. The next poll replaces it. */
+    void requestRenewal() {
+        renewalRequested = true;
+    }
+
     /** Does not wait for an attempt in progress. The providers are closed after it. */
     synchronized void stopPolling() {
         if (started && !executor.isShutdown()) {
-            executor.execute(() -> resources.reversed().forEach(SdkAutoCloseable::close));
+            executor.execute(this::closeProvider);
         }
         executor.shutdown();
         started = true;
         firstAttempt.complete(null);
     }
 
+    private void closeProvider() {
+        resources.reversed().forEach(SdkAutoCloseable::close);
+        resources.clear();
+        provider = null;
+    }
+
     private void loadCredentials() {
         try {
+            if (renewalRequested) {
+                renewalRequested = false;
+                closeProvider();
+            }
             if (provider == null) {
                 provider = source.createProvider(resources::add);
             }

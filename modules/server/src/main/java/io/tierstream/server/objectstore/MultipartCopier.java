@@ -39,11 +39,13 @@ final class MultipartCopier {
 
     private final S3ObjectStore store;
     private final String bucket;
+    private final Encryption encryption;
     private final AtomicInteger remainingReadBackCount = new AtomicInteger();
 
     private record Upload(String key, String id, boolean partChecksums) {}
 
-    MultipartCopier(S3ObjectStore store, String bucket) {
+    MultipartCopier(S3ObjectStore store, String bucket, Encryption encryption) {
+        this.encryption = encryption;
         this.store = store;
         this.bucket = bucket;
     }
@@ -94,6 +96,7 @@ final class MultipartCopier {
                         key,
                         client -> client.createMultipartUpload(request -> request.bucket(bucket)
                                 .key(key)
+.serverSideEncryption(encryption.algorithm()).ssekmsKeyId(encryption.kmsKeyId())
                                 .checksumAlgorithm(partChecksums ? ChecksumAlgorithm.CRC32_C : null)))
                 .thenApply(response -> new Upload(key, requireField("UploadId", response.uploadId()), partChecksums))
                 .thenCompose(upload -> Futures.collectResults(ObjectRange.startRequests(

@@ -1,5 +1,8 @@
 package io.tierstream.server.objectstore;
 
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.time.Duration;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -65,7 +68,13 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     private static final int SLOW_PART_BYTES = 64 << 10;
 
+    /** The delays before the repeats of a small read that the service has throttled. */
+    private static final List<Duration> THROTTLE_DELAYS = List.of(Duration.ofMillis(10), Duration.ofMillis(30), Duration.ofMillis(60), Duration.ofMillis(100));
+
+    private static final int SLOW_DOWN = 503;
+
     private final String bucket;
+    private final Encryption encryption;
     private final long fastUploadNanos;
     private volatile int partBytes = FAST_PART_BYTES;
     private final ByteBufAllocator allocator;
@@ -83,12 +92,13 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     S3ObjectStore(S3Settings settings, ByteBufAllocator allocator) {
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
         this.bucket = settings.bucket();
+        this.encryption = settings.encryption();
         this.fastUploadNanos = settings.idleTimeout().toNanos() / 4;
         this.allocator = allocator;
         workers = Executors.newFixedThreadPool(
                 threadCount, BackgroundThreads.wrapFactory(new DefaultThreadFactory("object-store-worker", true)));
         transport = new S3Transport(settings, allocator, threadCount, this::runCompletion);
-        copier = new MultipartCopier(this, bucket);
+        copier = new MultipartCopier(this, bucket, encryption);
     }
 
     @Override
@@ -118,7 +128,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 client -> client.putObject(
                                 request -> request.bucket(bucket)
                                         .key(key)
-                                        .ifNoneMatch(ifNoneMatch)
+                                        .ifNoneMatch(ifNoneMatch).serverSideEncryption(encryption.algorithm()).ssekmsKeyId(encryption.kmsKeyId())
                                         .checksumCRC32C(body.computeChecksum()),
                                 body)
                         .thenAccept(response -> requireField("ETag", response.eTag())),
@@ -157,6 +167,26 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<ByteBuf> getObject(String key) {
+        return repeatIfThrottled(0, () -> getObjectOnce(key));
+    }
+
+    /**
+     * Such reads confirm uploads, and a failed confirmation repeats a whole chunk. To the caller, a repeat is like a slow response,
+     * whereas a later confirmation might reach another copy of the bucket than the chunk did.
+     */
+    private <T> CompletableFuture<T> repeatIfThrottled(int repeatCount, Supplier<CompletableFuture<T>> request) {
+        return request.get().exceptionallyCompose(failure -> {
+            if (repeatCount == THROTTLE_DELAYS.size()
+                    || !(Completions.unwrapFailure(failure).getCause() instanceof S3Exception cause && cause.statusCode() == SLOW_DOWN)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            return new CompletableFuture<Integer>()
+                    .completeOnTimeout(repeatCount + 1, THROTTLE_DELAYS.get(repeatCount).toNanos(), TimeUnit.NANOSECONDS)
+                    .thenCompose(nextCount -> repeatIfThrottled(nextCount, request));
+        });
+    }
+
+    private CompletableFuture<ByteBuf> getObjectOnce(String key) {
         return submitRequest(
                 "GET",
                 key,
@@ -193,6 +223,10 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<Long> getObjectSize(String key) {
+        return repeatIfThrottled(0, () -> getObjectSizeOnce(key));
+    }
+
+    private CompletableFuture<Long> getObjectSizeOnce(String key) {
         return submitRequest(
                 "HEAD",
                 key,
@@ -348,6 +382,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             abortActions.remove(abortAction);
             cleanup.accept(failure == null);
             if (failure != null) {
+                if (Completions.unwrapFailure(failure) instanceof S3Exception cause && cause.awsErrorDetails() != null && "ExpiredToken".equals(cause.awsErrorDetails().errorCode())) {
+                    transport.renewCredentials();
+                }
                 result.completeExceptionally(translateFailure(method + " " + getUrl(key), failure));
             } else if (!result.complete(value)) {
                 ReferenceCountUtil.release(value);

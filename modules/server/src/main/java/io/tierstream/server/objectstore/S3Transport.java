@@ -57,6 +57,10 @@ final class S3Transport implements AutoCloseable {
         return credentials.startPolling();
     }
 
+    void renewCredentials() {
+        credentials.requestRenewal();
+    }
+
     /** The first call blocks for {@link #awaitCredentials}, and while it creates the client. Must not be called after {@link #close}. */
     synchronized S3AsyncClient getClient() {
         if (eventLoops == null) {

@@ -4,6 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tierstream.protocol.runtime.ObjectRange;
+import io.netty.buffer.Unpooled;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Collections;
+import java.util.Queue;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -59,6 +64,9 @@ class S3CredentialsTest {
     private volatile String issuedKey = "first";
     private volatile int issuerStatus = 200;
     private volatile CompletableFuture<Void> issuerRelease = CompletableFuture.completedFuture(null);
+
+    /** The status and the code of the errors with which the bucket answers its next requests. */
+    private final Queue<Map.Entry<Integer, String>> bucketErrors = new ConcurrentLinkedQueue<>();
 
     private record Request(String path, Headers headers, String body) {}
 
@@ -147,6 +155,44 @@ class S3CredentialsTest {
     }
 
     @Test
+    void renewsASessionThatOnlyTheBucketKnowsToHaveExpired() throws Exception {
+        issuedKey = "lasting";
+        openWebIdentityStore(Files.writeString(directory.resolve("token"), "jwt-1"));
+        assertThat(fetchSentCredentials()).isEqualTo("lasting token-lasting");
+        issuedKey = "renewed";
+
+        bucketErrors.add(Map.entry(400, "ExpiredToken"));
+        assertThat(fetchFailure()).contains("400");
+
+        waitUntil(() -> fetchSentCredentials().equals("renewed token-renewed"));
+    }
+
+    @Test
+    void repeatsAThrottledReadOfAWholeObjectAFewTimes() {
+        openStore("access-key-id=id", "secret-access-key=secret");
+        bucketErrors.addAll(Collections.nCopies(4, Map.entry(503, "SlowDown")));
+        assertThat(store.getObject("owner/0").join().release()).isTrue();
+
+        bucketErrors.addAll(Collections.nCopies(5, Map.entry(503, "SlowDown")));
+        assertThatThrownBy(store.getObject("owner/0")::join).hasMessageContaining("503");
+        assertThat(requests).hasSize(10);
+    }
+
+    @Test
+    void requestsEncryptionForUploadsAndConcatenations() {
+        openStore("access-key-id=id", "secret-access-key=secret", "encryption=aws:kms", "kms-key-id=fleet-key");
+
+        store.putObject("key", Unpooled.wrappedBuffer(new byte[1])).join();
+        var range = new ObjectRange("key", 0, MultipartCopier.MIN_PART_BYTES, 0);
+        assertThatThrownBy(store.composeObject("copy", List.of(range), new byte[1])::join).hasMessageContaining("UploadId");
+
+        assertThat(requests).hasSize(2).allSatisfy(request -> {
+            assertThat(request.headers().getFirst("x-amz-server-side-encryption")).isEqualTo("aws:kms");
+            assertThat(request.headers().getFirst("x-amz-server-side-encryption-aws-kms-key-id")).isEqualTo("fleet-key");
+        });
+    }
+
+    @Test
     void closesWhileTheSourceDoesNotAnswer() throws Exception {
         issuerRelease = new CompletableFuture<>();
         openWebIdentityStore(Files.writeString(directory.resolve("token"), "jwt-1"));
@@ -206,6 +252,7 @@ class S3CredentialsTest {
             credentials=file        | object-store.credentials-file: a value is required
             credentials=default     | is not one of static, file, web-identity, instance-role
             credentials-file=f      | object-store.credentials-file has no effect with object-store.credentials=static
+            kms-key-id=k            | object-store.kms-key-id has no effect unless object-store.encryption is aws:kms
             role-arn=r              | object-store.role-arn has no effect with object-store.credentials=static
             """)
     void refusesSettingsThatDoNotFitTheSource(String setting, String expectedMessage) {
@@ -271,11 +318,13 @@ class S3CredentialsTest {
         if (!forBucket) {
             issuerRelease.join();
         }
-        String bucketResponse = body.isEmpty()
+        exchange.getResponseHeaders().add("ETag", "tag");
+        Map.Entry<Integer, String> error = forBucket ? bucketErrors.poll() : null;
+        String bucketResponse = error != null ? "<Error><Code>" + error.getValue() + "</Code></Error>" : body.isEmpty()
                 ? "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
                 : "<DeleteResult/>";
         byte[] response = (forBucket ? bucketResponse : createIssuerResponse(path)).getBytes(UTF_8);
-        exchange.sendResponseHeaders(forBucket ? 200 : issuerStatus, response.length);
+        exchange.sendResponseHeaders(error != null ? error.getKey() : forBucket ? 200 : issuerStatus, response.length);
         exchange.getResponseBody().write(response);
         exchange.close();
     }

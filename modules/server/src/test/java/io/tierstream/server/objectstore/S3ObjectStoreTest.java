@@ -431,7 +431,7 @@ class S3ObjectStoreTest {
                 BUCKET,
                 false,
                 new CredentialSource.StaticKey("access", "secret", null),
-                64,
+ Encryption.BUCKET_DEFAULT, 64,
                 idleTimeout,
                 requestTimeout);
     }
