@@ -23,6 +23,9 @@ public final class ChunkMetadata {
     /** The start of the key of every shared chunk since format version 2. */
     public static final String SHARED_PREFIX = "data/shared/";
 
+    /** The start of the file name of a chunk that a compaction has made from slices of shared chunks. */
+    public static final String UNSHARED_NAME_PREFIX = "compacted-unshared-";
+
     /** The footer length and the magic number that end a Parquet file. */
     public static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
@@ -79,6 +82,11 @@ public final class ChunkMetadata {
     /** Returns whether a compaction or a merge, and not tiering, has written the chunk {@code objectKey}. */
     public static boolean isCompacted(String objectKey) {
         return objectKey.contains("/compacted-");
+    }
+
+    /** Returns whether the events of a stream's own chunk were in none before, or else all were. */
+    public static boolean hasNewEvents(String objectKey) {
+        return !isCompacted(objectKey) || objectKey.contains("/" + UNSHARED_NAME_PREFIX);
     }
 
     /** Returns the length of the footer with its trailer. {@code tail} is the end of a chunk, of at least the trailer. */

@@ -3,6 +3,7 @@ package io.tierstream.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierstream.client.Event;
 import io.tierstream.testkit.MinioServer;
@@ -25,7 +26,7 @@ import java.util.zip.CRC32;
 final class TableReader implements AutoCloseable {
     private static final Pattern JSON_VALUE = Pattern.compile("\\{\"n\":(\\d+)}");
 
-    private final Engine engine;
+    final Engine engine;
     private final Process process;
     private final Path errorFile;
 
@@ -46,13 +47,13 @@ final class TableReader implements AutoCloseable {
         }
     }
 
-    /** The rows of a snapshot, each as {@link #formatEvent} gives it, and the selection that its summary records. */
+    /** The rows of a snapshot, each as {@link #formatEvent} gives it, the selection that its summary records, and what Spark's streaming read of the same stream has returned so far. */
     record Snapshot(
             List<String> rows,
             Instant startTime,
             NavigableMap<Long, Long> endOffsets,
             long deletedRowCount,
-            long laterColumnRowCount) {
+            long laterColumnRowCount, List<String> streamedPositions, String streamingError) {
         boolean selectsEvent(Event event) {
             long endOffset = endOffsets.getOrDefault(
                     event.segmentId(), event.segmentId() < endOffsets.lastKey() ? Long.MAX_VALUE : 0);
@@ -121,11 +122,6 @@ final class TableReader implements AutoCloseable {
                 .isNotNull();
         JsonNode result = CommandRunner.parseJson(line);
         JsonNode summary = result.get("summary");
-        if (engine == Engine.SPARK) {
-            assertThat(summary.get("streaming-error").asText())
-                    .as("the result of a streaming read, which would miss the rows of earlier snapshots")
-                    .containsAnyOf("Cannot process overwrite snapshot", "the snapshot was expired or removed");
-        }
         NavigableMap<Long, Long> endOffsets = new TreeMap<>();
         for (String position : summary.get("tierstream.end-offsets").asText().split(",")) {
             endOffsets.put(Long.valueOf(position.split(":")[0]), Long.valueOf(position.split(":")[1]));
@@ -135,7 +131,8 @@ final class TableReader implements AutoCloseable {
                 Instant.parse(summary.path("tierstream.start-time").asText(Instant.EPOCH.toString())),
                 endOffsets,
                 summary.get("total-position-deletes").asLong(),
-                result.get("later_count").asLong());
+                result.get("later_count").asLong(),
+ Arrays.stream(summary.path("streamed-positions").asText().split(" ")).filter(position -> !position.isEmpty()).toList(), summary.path("streaming-error").asText());
     }
 
     @Override

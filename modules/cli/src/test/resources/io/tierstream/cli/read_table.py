@@ -1,7 +1,8 @@
 """Reads Iceberg tables for IcebergTableIT, with pyiceberg or Spark.
 
 Arguments: ENGINE S3_ENDPOINT ACCESS_KEY SECRET_KEY. Each input line is the URL of a REST catalog and a stream name, or the
-URL of a metadata file. Each output line is a JSON object with the snapshot's summary and a text for each row.
+URL of a metadata file. For Spark, a third word starts another streaming read.
+Each output line is a JSON object with the snapshot's summary and a text for each row.
 """
 
 import json
@@ -49,18 +50,27 @@ def create_spark_reader() -> Callable[..., Snapshot]:
         .getOrCreate()
     )
     catalog_names: list[str] = []
+    positions_by_checkpoint: dict[str, list[str]] = {}
 
-    def find_streaming_error(table: str) -> str:
-        query = spark.readStream.table(table).writeStream.format("noop").start()
+    def read_increments(table: str, checkpoint_name: str) -> dict[str, str]:
+        """Continues a streaming read from its checkpoint, and returns the positions that it has delivered so far, or its error."""
+        positions = positions_by_checkpoint.setdefault(checkpoint_name, [])
+        query = (
+            spark.readStream.table(table)
+            .selectExpr("concat(segment_id, ':', event_offset) AS position")
+            .writeStream.foreachBatch(lambda batch, _: positions.extend(row.position for row in batch.collect()))
+            .option("checkpointLocation", os.path.abspath(f"checkpoint-{checkpoint_name}"))
+            .start()
+        )
         try:
             query.processAllAvailable()
-            return ""
+            return {"streamed-positions": " ".join(positions)}
         except StreamingQueryException as error:
-            return str(error)
+            return {"streaming-error": str(error)}
         finally:
             query.stop()
 
-    def read_with_spark(url: str, stream_name: str = "") -> Snapshot:
+    def read_with_spark(url: str, stream_name: str = "", checkpoint_suffix: str = "") -> Snapshot:
         # A new catalog caches the table once, so that both queries see one snapshot.
         catalog = f"catalog{len(catalog_names)}"
         catalog_names.append(catalog)
@@ -79,8 +89,9 @@ def create_spark_reader() -> Callable[..., Snapshot]:
             "SELECT * EXCEPT (append_time, event_time), unix_micros(append_time) AS append_time,"
             f" unix_micros(event_time) AS event_time FROM {table}"
         ).collect()
-        summary = spark.sql(f"SELECT summary FROM {table}.snapshots WHERE parent_id IS NOT NULL").collect()[0].summary
-        return {**summary, "streaming-error": find_streaming_error(table)}, [row.asDict(recursive=True) for row in rows]
+        summary = spark.sql(f"SELECT summary FROM {table}.snapshots JOIN {table}.refs USING (snapshot_id)").collect()[0].summary
+        increments = read_increments(table, (stream_name or "registered") + checkpoint_suffix)
+        return {**summary, **increments}, [row.asDict(recursive=True) for row in rows]
 
     return read_with_spark
 

@@ -150,7 +150,8 @@ class ClusterSource {
                 case SELECTION_CHANGED -> {}
             }
         });
-        removedChunks.keySet().forEach(addedKeys::remove);
+        List<String> transientKeys = removedChunks.keySet().stream().filter(addedKeys::contains).toList();
+        transientKeys.forEach(addedKeys::remove);
         List<Long> discardedIds = callContainer(
                         layout.homeContainerId(), new GetDiscardedSegments(stream.streamId()), SegmentIds.class)
                 .segmentIds();
@@ -163,6 +164,7 @@ class ClusterSource {
                 complete,
                 addedKeys,
                 removedChunks,
+ transientKeys,
                 getEndSequences(logs),
                 fetchLogPositions(layout),
                 cut.laterTails());

@@ -2,6 +2,8 @@ package io.tierstream.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.apache.iceberg.ManifestContent;
+import java.util.HashSet;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierstream.chunk.PositionDeleteWriter;
 import io.tierstream.protocol.message.IcebergMessage.TableVersion;
@@ -39,7 +41,7 @@ import org.apache.iceberg.io.LocationProvider;
 import org.apache.iceberg.util.JsonUtil;
 
 /**
- * One version of a table in the bucket, and the commit of the next. A version has one manifest list, so that neither its size nor
+ * One version of a table in the bucket, and the commit of the next. Its current snapshot has one manifest list, so that neither its size nor
  * its validity depends on earlier ones.
  */
 final class StoredTable implements TableOperations {
@@ -127,9 +129,29 @@ final class StoredTable implements TableOperations {
         return TableSchema.describeDeletes(bucket.getUrl(key), content.length, hiddenRows.getRowCount(), chunk);
     }
 
-    /** Passes on the delete files of the snapshot, which must exist. */
+    /** Passes on the delete files of the current snapshot, which must exist. */
     void visitDeleteFiles(Consumer<DeleteFile> visitor) {
-        for (ManifestFile manifest : metadata.currentSnapshot().deleteManifests(io())) {
+        visitDeleteFiles(metadata.currentSnapshot().deleteManifests(io()), visitor);
+    }
+
+    /** Returns the keys of the manifest lists, the manifests and the delete files of all snapshots. */
+    Set<String> collectUsedKeys() {
+        Set<String> usedKeys = new HashSet<>();
+        // A snapshot caches its manifests, so copies are read.
+        for (Snapshot stored : metadata.snapshots()) {
+            Snapshot snapshot = SnapshotParser.fromJson(SnapshotParser.toJson(stored));
+            usedKeys.add(BlockingBucket.getKey(snapshot.manifestListLocation()));
+            for (ManifestFile manifest : snapshot.allManifests(io())) {
+                if (usedKeys.add(BlockingBucket.getKey(manifest.path())) && manifest.content() == ManifestContent.DELETES) {
+                    visitDeleteFiles(List.of(manifest), file -> usedKeys.add(BlockingBucket.getKey(file.location())));
+                }
+            }
+        }
+        return usedKeys;
+    }
+
+    private void visitDeleteFiles(List<ManifestFile> manifests, Consumer<DeleteFile> visitor) {
+        for (ManifestFile manifest : manifests) {
             try (var deleteFiles = ManifestFiles.readDeleteManifest(manifest, io(), metadata.specsById())) {
                 deleteFiles.forEach(visitor);
             } catch (IOException exception) {
@@ -161,13 +183,13 @@ final class StoredTable implements TableOperations {
     }
 
     /**
-     * Stores the next version and points the version hint at it.
+     * Stores the next version with a {@link SnapshotHistory}, and points the version hint at it.
      *
      * @throws TierstreamException with {@code UNAVAILABLE} if this is no longer the newest version
      */
-    StoredTable commitSnapshot(Snapshot snapshot, TableProgress progress) {
+    StoredTable commitSnapshots(List<Snapshot> history, TableProgress progress) {
         stagedKeys.clear();
-        var next = new StoredTable(bucket, keys, version + 1, createStoredMetadata(snapshot, progress));
+        var next = new StoredTable(bucket, keys, version + 1, createStoredMetadata(history, progress));
         String key = keys.getMetadataKey(next.version);
         // A writer that has paused can create a version that was deleted meanwhile. A later one then exists.
         if (!bucket.createObject(key, next.encodeMetadata())
@@ -195,7 +217,7 @@ final class StoredTable implements TableOperations {
 
     @Override
     public void commit(TableMetadata base, TableMetadata updated) {
-        throw new UnsupportedOperationException("a version is stored with commitSnapshot");
+        throw new UnsupportedOperationException("a version is stored with commitSnapshots");
     }
 
     @Override
@@ -226,33 +248,10 @@ final class StoredTable implements TableOperations {
         }
     }
 
-    /**
-     * Makes {@code snapshot} an {@code overwrite} of a parent with the same files. An incremental reader takes a lone snapshot for
-     * the whole history and returns only its added files, if any, whereas it refuses to pass from a parent to an overwrite.
-     */
-    private TableMetadata createStoredMetadata(Snapshot snapshot, TableProgress progress) {
-        long parentId = snapshot.snapshotId() ^ 1;
-        Snapshot parent = editSnapshot(snapshot, json -> {
-            json.put("snapshot-id", parentId).put("sequence-number", snapshot.sequenceNumber() - 1);
-            json.remove("parent-snapshot-id");
-            json.putObject("summary").put("operation", DataOperations.OVERWRITE);
-        });
-        Snapshot overwrite = editSnapshot(snapshot, json -> {
-            json.put("parent-snapshot-id", parentId);
-            json.withObjectProperty("summary").put("operation", DataOperations.OVERWRITE);
-        });
-        return copyDefinition()
-                .setProperties(progress.formatProperties())
-                .addSnapshot(parent)
-                .setBranchSnapshot(overwrite, SnapshotRef.MAIN_BRANCH)
-                .build();
-    }
-
-    private static Snapshot editSnapshot(Snapshot snapshot, Consumer<ObjectNode> editor) {
-        return JsonUtil.parse(SnapshotParser.toJson(snapshot), json -> {
-            editor.accept((ObjectNode) json);
-            return SnapshotParser.fromJson(json.toString());
-        });
+    private TableMetadata createStoredMetadata(List<Snapshot> history, TableProgress progress) {
+        TableMetadata.Builder builder = copyDefinition().setProperties(progress.formatProperties());
+        history.forEach(builder::addSnapshot);
+        return builder.setBranchSnapshot(history.getLast().snapshotId(), SnapshotRef.MAIN_BRANCH).build();
     }
 
     private TableMetadata createStagedMetadata(Snapshot snapshot) {

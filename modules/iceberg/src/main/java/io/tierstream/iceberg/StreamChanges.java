@@ -11,6 +11,7 @@ import java.util.Set;
  *
  * @param complete whether {@code addedKeys} are all chunks of the stream, of which the table may have some already
  * @param removedChunks the keys of the removed chunks, each with one of its append times
+ * @param transientKeys the removed chunks that were added since the version
  * @param sequences for each container, the end of the changes that are included
  * @param logPositions see {@link TableProgress}
  * @param laterTails the tails of the segments with events that follow the cut
@@ -21,6 +22,7 @@ record StreamChanges(
         boolean complete,
         Set<String> addedKeys,
         Map<String, Long> removedChunks,
+        List<String> transientKeys,
         Map<Integer, Long> sequences,
         Map<Integer, LogPosition> logPositions,
         List<SegmentTail> laterTails) {

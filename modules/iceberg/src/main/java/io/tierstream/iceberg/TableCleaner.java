@@ -77,7 +77,7 @@ final class TableCleaner {
         if (!table.hasSnapshot()) {
             return false;
         }
-        Set<String> usedKeys = collectUsedKeys(table);
+        Set<String> usedKeys = table.collectUsedKeys();
         StoredTable.loadNewest(bucket, keys).writeVersionHint(); // A late write may have moved it back.
         Predicate<String> isMetadata = key -> key.startsWith(keys.getVersionPrefix());
         // The old versions go last, since they are what makes a later pass return.
@@ -92,11 +92,5 @@ final class TableCleaner {
     private boolean deleteFiles(TableKeys keys, Predicate<String> filter) {
         return bucket.deleteObjects(
                 bucket.listKeys(keys.getLocationKey() + "/", "").filter(filter).toList());
-    }
-
-    private static Set<String> collectUsedKeys(StoredTable table) {
-        Set<String> usedKeys = new HashSet<>(table.collectManifestKeys());
-        table.visitDeleteFiles(file -> usedKeys.add(BlockingBucket.getKey(file.location())));
-        return usedKeys;
     }
 }

@@ -80,7 +80,7 @@ final class TablePublisher {
         this.problemReporter = client.getLoop().getProblemRegistry().createReporter(ProblemCode.TABLE_BEHIND);
         var bucket = new BlockingBucket(objectStore);
         var locks = new TableLocks();
-        this.writer = new TableWriter(cluster, clusterId, bucket, locks, fileExecutor);
+        this.writer = new TableWriter(cluster, clusterId, bucket, locks, fileExecutor, config.deletionDelay());
         this.cleaner = new TableCleaner(bucket, locks);
         repeatTask(config.interval(), this::startChangedStreams);
         repeatTask(config.interval(), () -> runTask("listing the tables", () -> verifyTables(bucket)));

@@ -1,5 +1,11 @@
 package io.tierstream.iceberg;
 
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.ErrorCode;
+import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.AppendFiles;
+import java.util.function.Function;
+import java.time.Duration;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.chunk.ChunkMetadata;
 import io.tierstream.chunk.ChunkMetadata.Bounds;
@@ -102,22 +108,61 @@ final class TableUpdate {
         this.staged = base;
     }
 
-    StoredTable commitVersion() {
-        Snapshot snapshot;
+    /** {@code snapshotRetention} is the time for which incremental readers can continue, or 0 for none. */
+    StoredTable commitVersion(Duration snapshotRetention) {
+        List<Snapshot> history;
         try {
-            snapshot = createSnapshot();
+            List<String> appendedKeys = snapshotRetention.isZero() ? null : listAppendedKeys();
+            Snapshot snapshot = createSnapshot();
+            Snapshot append = appendedKeys == null ? null : tryCreateAppend(appendedKeys);
+            history = append == null
+                    ? SnapshotHistory.restartHistory(snapshot)
+                    : SnapshotHistory.extendHistory(base.current().snapshots(), append, snapshot, snapshotRetention);
         } catch (RuntimeException exception) {
             base.deleteStagedFiles();
             throw exception;
         }
-        return base.commitSnapshot(
-                snapshot,
+        return base.commitSnapshots(
+                history,
                 new TableProgress(
                         changes.clusterId(),
                         selection.startMicros(),
                         changes.sequences(),
                         changes.logPositions(),
                         pendingChunks));
+    }
+
+    /** Returns the chunks that have each new event once and no other, or null if they are unknown or more than one batch. */
+    private @Nullable List<String> listAppendedKeys() {
+        boolean hidesOldRows = selection.startMicros() > 0 || !selection.discardedSegmentIds().isEmpty();
+        if (changes.complete() && (base.hasSnapshot() || hidesOldRows)) {
+            return null;
+        }
+        Stream<String> keys = changes.complete()
+                ? changes.addedKeys().stream()
+                : Stream.concat(changes.addedKeys().stream(), changes.transientKeys().stream()).filter(ChunkMetadata::hasNewEvents);
+        List<String> appendedKeys = keys.limit(memory.getBatchSize() + 1L).toList();
+        return appendedKeys.size() > memory.getBatchSize() ? null : appendedKeys;
+    }
+
+    /** Returns null if a chunk cannot be read. It has been removed, so the table does not need it. */
+    private @Nullable Snapshot tryCreateAppend(List<String> keys) {
+        AppendFiles append = base.openTable().newFastAppend();
+        try {
+            Blocking.mapInParallel(executor, keys, key -> {
+                        long sizeBytes = bucket.getObjectSize(key);
+                        return readFooter(key, sizeBytes, chunk -> TableSchema.describeChunk(bucket.getUrl(key), sizeBytes, chunk.listSlices(), List.of()));
+                    })
+                    .forEach(append::appendFile);
+        } catch (NotFoundException exception) {
+            return null;
+        } catch (TierstreamException exception) {
+            if (exception.getCode() != ErrorCode.OBJECT_NOT_FOUND && exception.getCode() != ErrorCode.DATA_CORRUPT) {
+                throw exception;
+            }
+            return null;
+        }
+        return append.apply();
     }
 
     private Snapshot createSnapshot() {
@@ -247,19 +292,19 @@ final class TableUpdate {
 
     private FileChange selectRows(String key, @Nullable TableFile stored) {
         long sizeBytes = stored == null ? bucket.getObjectSize(key) : stored.data.fileSizeInBytes();
+        return readFooter(key, sizeBytes, chunk -> selectRows(key, stored, sizeBytes, chunk));
+    }
+
+    private <T> T readFooter(String key, long sizeBytes, Function<ChunkMetadata, T> reader) {
         int tailBytes = (int) Math.min(sizeBytes, TAIL_BYTES);
         ByteBuf tail = bucket.readRange(key, sizeBytes - tailBytes, tailBytes);
         int footerBytes = ChunkMetadata.getFooterLength(key, tail);
         return footerBytes <= tailBytes
-                ? selectRows(key, stored, sizeBytes, tail)
-                : memory.runWithFooter(
-                        footerBytes,
-                        () -> selectRows(
-                                key, stored, sizeBytes, bucket.readRange(key, sizeBytes - footerBytes, footerBytes)));
+                ? reader.apply(ChunkMetadata.decodeFooter(key, tail))
+                : memory.runWithFooter(footerBytes, () -> reader.apply(ChunkMetadata.decodeFooter(key, bucket.readRange(key, sizeBytes - footerBytes, footerBytes))));
     }
 
-    private FileChange selectRows(String key, @Nullable TableFile stored, long sizeBytes, ByteBuf footer) {
-        ChunkMetadata chunk = ChunkMetadata.decodeFooter(key, footer);
+    private FileChange selectRows(String key, @Nullable TableFile stored, long sizeBytes, ChunkMetadata chunk) {
         List<SliceStatistics> slices = chunk.listSlices();
         Long pendingTimeMicros = slices.stream().anyMatch(selection::hasLaterEvents)
                 ? slices.getFirst().appendTimes().min()

@@ -40,6 +40,7 @@ final class TableWriter {
     private final BlockingBucket bucket;
     private final TableLocks locks;
     private final ExecutorService fileExecutor;
+    private final Duration snapshotRetention;
     private final TableMemory tableMemory = new TableMemory(Runtime.getRuntime().maxMemory());
     private final Map<Long, CutTarget> targetsByStreamId = new ConcurrentHashMap<>();
     private final Set<TableKeys> verifiedTables = ConcurrentHashMap.newKeySet();
@@ -49,7 +50,8 @@ final class TableWriter {
             String clusterId,
             BlockingBucket bucket,
             TableLocks locks,
-            ExecutorService fileExecutor) {
+            ExecutorService fileExecutor, Duration snapshotRetention) {
+        this.snapshotRetention = snapshotRetention;
         this.cluster = cluster;
         this.clusterId = clusterId;
         this.bucket = bucket;
@@ -170,8 +172,7 @@ final class TableWriter {
         locks.runExclusively(keys, () -> {
             StoredTable table = StoredTable.loadNewest(bucket, keys);
             if (table.hasSnapshot()) {
-                table.commitSnapshot(
-                        table.withoutSnapshot().openTable().newAppend().apply(), TableProgress.NONE);
+                table.commitSnapshots(SnapshotHistory.restartHistory(table.withoutSnapshot().openTable().newAppend().apply()), TableProgress.NONE);
                 bucket.writeObject(keys.getTombstoneKey(), new byte[1]); // The check reads its first byte.
             }
             targetsByStreamId.remove(keys.streamId());
@@ -245,7 +246,7 @@ final class TableWriter {
                                     base.withColumns(layout.stream().config().columns()),
                                     changes,
                                     memory)
-                            .commitVersion()
+                            .commitVersion(snapshotRetention)
                     : base;
         }
         checkBucket(layout.containerIds(), table.hasSnapshot() ? keys.getMetadataKey(table.getVersion()) : null);

@@ -2,6 +2,7 @@ package io.tierstream.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import io.netty.buffer.ByteBufAllocator;
 import io.tierstream.chunk.ChunkMetadata.Bounds;
 import io.tierstream.chunk.ChunkMetadata.SliceStatistics;
@@ -109,7 +110,7 @@ class LongHistoryTest {
                 selection,
                 false,
                 new HashSet<>(Set.of(key)),
-                Map.of("new-" + (index - 1), END_MICROS + index),
+                Map.of("new-" + (index - 1), END_MICROS + index), List.of(),
                 Map.of(),
                 Map.of(),
                 List.of());
@@ -121,7 +122,7 @@ class LongHistoryTest {
                             StoredTable.loadNewest(bucket, KEYS),
                             changes,
                             new TableMemory(2L << 30).openReservation())
-                    .commitVersion();
+                    .commitVersion(Duration.ofHours(1));
         }
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
@@ -147,7 +148,7 @@ class LongHistoryTest {
                 append.appendManifest(writeManifest(table, TableSchema.SPECS.get(spec.getKey()), times));
             }
         }
-        table.commitSnapshot(append.apply(), TableProgress.NONE);
+        table.commitSnapshots(SnapshotHistory.restartHistory(append.apply()), TableProgress.NONE);
     }
 
     private ManifestFile writeManifest(StoredTable table, PartitionSpec spec, List<Long> times) throws IOException {

@@ -3,6 +3,7 @@ package io.tierstream.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import io.netty.buffer.ByteBufAllocator;
 import io.tierstream.chunk.ChunkWriter;
 import io.tierstream.chunk.SliceInput;
@@ -245,9 +246,9 @@ class TableMemoryTest {
             addedKeys.addAll(keys);
             var selection = new RowSelection(startMicros, new TreeMap<>(endOffsets), new TreeSet<>());
             var changes = new StreamChanges(
-                    "cluster", selection, complete, addedKeys, removedChunks, Map.of(), Map.of(), List.of());
+                    "cluster", selection, complete, addedKeys, removedChunks, List.of(), Map.of(), Map.of(), List.of());
             return new TableUpdate(bucket, executor, loadTable(), changes, memory)
-                    .commitVersion()
+                    .commitVersion(Duration.ZERO)
                     .current()
                     .currentSnapshot()
                     .summary();

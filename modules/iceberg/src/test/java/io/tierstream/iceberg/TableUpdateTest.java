@@ -4,6 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.apache.iceberg.util.SnapshotUtil;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import java.time.Duration;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -56,6 +61,9 @@ class TableUpdateTest {
     private final ExecutorService executor = Executors.newFixedThreadPool(2);
     private final TableCleaner cleaner = new TableCleaner(bucket, new TableLocks());
     private final NavigableSet<Long> discardedIds = new TreeSet<>();
+
+    private Duration snapshotRetention = Duration.ZERO;
+    private List<String> transientKeys = List.of();
 
     @AfterEach
     void stopExecutor() {
@@ -236,6 +244,45 @@ class TableUpdateTest {
     }
 
     @Test
+    void appendsEveryEventOnceThroughMergesCutsAndCleaning() throws Exception {
+        snapshotRetention = Duration.ofHours(1);
+        EncodedChunk first = storeChunk("a", createSlice(1, 0, 50, BASE_MICROS));
+        commit(loadTable(), true, NO_START, Map.of(1L, 20L), Set.of("a"), Map.of());
+        EncodedChunk second = storeChunk("b", createSlice(1, 50, 50, BASE_MICROS + 50));
+        concatenateChunks("/compacted-1", List.of(first, second));
+        storeChunk("/compacted-unshared-2", createSlice(2, 0, 10, BASE_MICROS));
+        transientKeys = List.of("b");
+        commit(NO_START, Map.of(1L, 100L, 2L, 0L), Set.of("/compacted-1", "/compacted-unshared-2"), Map.of("a", BASE_MICROS, "b", BASE_MICROS + 50));
+        transientKeys = List.of();
+        commit(BASE_MICROS + 5, Map.of(3L, 0L), Set.of(), Map.of());
+        cleaner.runPass();
+        cleaner.runPass();
+
+        assertThat(listOperations()).containsExactly("append a", "replace", "append /compacted-unshared-2 b", "replace", "append", "replace");
+        assertThat(readRows()).isEqualTo(concatenate(listPositions(1, 5, 100), listPositions(2, 5, 10)));
+    }
+
+    @Test
+    void startsAnIncompleteHistoryWithAnOverwrite() throws Exception {
+        snapshotRetention = Duration.ofNanos(1);
+        for (int index = 0; index < 4; index++) {
+            storeChunk("c" + index, createSlice(1, 10L * index, 10, BASE_MICROS));
+            commit(loadTable(), index == 0, NO_START, Map.of(2L, 0L), Set.of("c" + index), Map.of());
+            while (System.currentTimeMillis() <= loadTable().current().currentSnapshot().timestampMillis()) {
+                Thread.onSpinWait();
+            }
+        }
+        assertThat(listOperations()).containsExactly("overwrite", "overwrite", "append c2", "replace", "append c3", "replace");
+
+        commit(loadTable(), true, NO_START, Map.of(2L, 0L), Set.of("c0"), Map.of());
+        assertThat(listOperations()).containsExactly("overwrite", "overwrite");
+
+        transientKeys = List.of("missing");
+        commit(NO_START, Map.of(2L, 0L), Set.of(), Map.of("missing", BASE_MICROS));
+        assertThat(listOperations()).containsExactly("overwrite", "overwrite");
+    }
+
+    @Test
     void deletesATableOnePassAfterItsTombstone() {
         commit(NO_START, Map.of(1L, 0L), Set.of(), Map.of());
         cleaner.runPass();
@@ -331,10 +378,24 @@ class TableUpdateTest {
             Map<String, Long> removedChunks) {
         var selection = new RowSelection(startMicros, new TreeMap<>(endOffsets), discardedIds);
         var changes = new StreamChanges(
-                "cluster", selection, complete, new TreeSet<>(addedKeys), removedChunks, Map.of(), Map.of(), List.of());
+                "cluster", selection, complete, new TreeSet<>(addedKeys), removedChunks, transientKeys, Map.of(), Map.of(), List.of());
         try (var memory = new TableMemory(2L << 30).openReservation()) {
-            new TableUpdate(bucket, executor, base, changes, memory).commitVersion();
+            new TableUpdate(bucket, executor, base, changes, memory).commitVersion(snapshotRetention);
         }
+    }
+
+    /** Returns the ancestors of the current snapshot, oldest first, each {@code append} with the chunks that it adds. */
+    private List<String> listOperations() {
+        Table table = loadTable().openTable();
+        List<String> operations = new ArrayList<>();
+        for (Snapshot snapshot : SnapshotUtil.currentAncestors(table)) {
+            Set<String> keys = new TreeSet<>();
+            if (snapshot.operation().equals(DataOperations.APPEND)) {
+                snapshot.addedDataFiles(table.io()).forEach(file -> keys.add(BlockingBucket.getKey(file.location())));
+            }
+            operations.addFirst((snapshot.operation() + " " + String.join(" ", keys)).strip());
+        }
+        return operations;
     }
 
     private List<String> planChunkKeys(Expression filter) throws IOException {

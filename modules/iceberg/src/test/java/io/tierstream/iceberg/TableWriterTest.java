@@ -301,7 +301,7 @@ class TableWriterTest {
     }
 
     private TableWriter createWriter() {
-        return new TableWriter(cluster, "cluster", bucket, locks, executor);
+        return new TableWriter(cluster, "cluster", bucket, locks, executor, Duration.ofHours(1));
     }
 
     private void runQuietIntervals(int intervalCount) {
@@ -454,7 +454,7 @@ class TableWriterTest {
                     selection,
                     complete,
                     new TreeSet<>(complete ? chunkKeys : addedKeys),
-                    Map.of(),
+                    Map.of(), List.of(),
                     Map.of(),
                     fetchLogPositions(layout),
                     cut.laterTails());

@@ -156,7 +156,7 @@ class ChunkChangeLogTest extends StoreFixture {
     @Test
     void aCompactionLeavesABucketWhoseUploadsHang() {
         tierSharedChunk();
-        stalledKeys = key -> key.matches(".*/compacted-\\d+\\.parquet");
+        stalledKeys = key -> key.matches(".*/compacted-unshared-\\d+\\.parquet");
 
         assertThat(awaitResult(new CompactSharedSlices(STREAM_ID))).isEqualTo(new Success());
 

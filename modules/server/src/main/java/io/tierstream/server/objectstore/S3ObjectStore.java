@@ -167,22 +167,29 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<ByteBuf> getObject(String key) {
-        return repeatIfThrottled(0, () -> getObjectOnce(key));
+        return repeatIfThrottled(() -> getObjectOnce(key));
     }
 
     /**
      * Such reads confirm uploads, and a failed confirmation repeats a whole chunk. To the caller, a repeat is like a slow response,
      * whereas a later confirmation might reach another copy of the bucket than the chunk did.
      */
-    private <T> CompletableFuture<T> repeatIfThrottled(int repeatCount, Supplier<CompletableFuture<T>> request) {
-        return request.get().exceptionallyCompose(failure -> {
-            if (repeatCount == THROTTLE_DELAYS.size()
-                    || !(Completions.unwrapFailure(failure).getCause() instanceof S3Exception cause && cause.statusCode() == SLOW_DOWN)) {
-                return CompletableFuture.failedFuture(failure);
+    private static <T> CompletableFuture<T> repeatIfThrottled(Supplier<CompletableFuture<T>> request) {
+        var result = new CompletableFuture<T>();
+        sendAttempt(request, 0, result);
+        return result;
+    }
+
+    private static <T> void sendAttempt(Supplier<CompletableFuture<T>> request, int repeatCount, CompletableFuture<T> result) {
+        var _ = request.get().whenComplete((value, failure) -> {
+            if (failure == null) {
+                result.complete(value);
+            } else if (repeatCount < THROTTLE_DELAYS.size() && failure.getCause() instanceof S3Exception cause && cause.statusCode() == SLOW_DOWN) {
+                CompletableFuture.delayedExecutor(THROTTLE_DELAYS.get(repeatCount).toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
+                        .execute(() -> sendAttempt(request, repeatCount + 1, result));
+            } else {
+                result.completeExceptionally(failure);
             }
-            return new CompletableFuture<Integer>()
-                    .completeOnTimeout(repeatCount + 1, THROTTLE_DELAYS.get(repeatCount).toNanos(), TimeUnit.NANOSECONDS)
-                    .thenCompose(nextCount -> repeatIfThrottled(nextCount, request));
         });
     }
 
@@ -223,7 +230,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<Long> getObjectSize(String key) {
-        return repeatIfThrottled(0, () -> getObjectSizeOnce(key));
+        return repeatIfThrottled(() -> getObjectSizeOnce(key));
     }
 
     private CompletableFuture<Long> getObjectSizeOnce(String key) {

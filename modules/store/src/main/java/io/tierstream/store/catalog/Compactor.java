@@ -37,7 +37,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Rewrites a stream's slices in shared and small chunks as one chunk of its own, with merged slices. Each byte is encoded
+ * Rewrites a stream's slices in shared and small chunks as chunks of its own, with merged slices. Each byte is encoded
  * again at most once. It takes whole windows, so a chunk never has both live and replaced slices of one stream, which SQL would
  * read twice. Only the index searches and the commit are exclusive, so that a hung bucket delays no index flush. Retention
  * continues during the reads, and skips the stream only during the upload, which avoids a hung bucket.
@@ -195,8 +195,7 @@ final class Compactor {
                         createUncompactedFilter(stream, SliceEntry.FINAL - 1).and(bounds::overlapsSummary),
                         Collectors.filtering(
                                 createLiveSegmentFilter(stream)
-                                        .and(entry -> ChunkMetadata.isShared(
-                                                entry.slice().objectKey())),
+                                        .and(Compactor::isShared),
                                 Collectors.toMap(
                                         SliceEntry::segmentId, SharedRange::ofSlice, SharedRange::combineWith)));
         return search.whenComplete(
@@ -253,7 +252,7 @@ final class Compactor {
                 .thenCompose(sources -> sources.isEmpty()
                         ? CompletableFuture.completedFuture(sources)
                         : readSlices(sources, slowBucketAllowed)
-                                .thenCompose(contents -> rewriteLiveSlices(stream, sources, contents))
+                                .thenCompose(contents -> rewriteLiveSlices(stream, sources, contents, true).thenCompose(_ -> rewriteLiveSlices(stream, sources, contents, false)))
                                 .thenApply(_ -> sources))
                 .whenComplete((_, failure) -> {
                     // A damaged chunk must not hold up the other streams.
@@ -315,12 +314,17 @@ final class Compactor {
         var _ = reads.thenRun(() -> delay.complete(null)); // The timer must not retain the contents.
     }
 
-    /** Rewrites those of {@code sources} that were not removed during the reads of {@code contents}. */
-    private CompletableFuture<Void> rewriteLiveSlices(
-            StoredStream stream, List<SliceEntry> sources, List<ByteBuf> contents) {
+    /**
+     * Rewrites those of {@code sources} that were not removed during the reads of {@code contents}, and whose chunks are {@code shared}
+     * or not. The two kinds stay apart, since only the first are new to an incremental reader of the table.
+     */
+    private CompletableFuture<Void> rewriteLiveSlices(StoredStream stream, List<SliceEntry> sources, List<ByteBuf> contents, boolean shared) {
+        if (sources.stream().noneMatch(source -> isShared(source) == shared)) {
+            return CompletableFuture.completedFuture(null);
+        }
         return updater.runExclusively(() -> {
                     uploadingStreams.add(stream);
-                    return findLiveKeys(sources).thenApply(Set::copyOf);
+                    return findLiveKeys(sources, shared).thenApply(Set::copyOf);
                 })
                 .thenCompose(liveKeys -> {
                     List<SliceEntry> liveSources = new ArrayList<>();
@@ -340,8 +344,8 @@ final class Compactor {
 
     private CompletableFuture<Void> rewriteSlices(
             StoredStream stream, List<SliceEntry> sources, List<ByteBuf> contents) {
-        String objectKey = context.keys().createChunkKey(stream.getInfo().streamId());
         StreamInfo info = stream.getInfo();
+        String objectKey = isShared(sources.getFirst()) ? context.keys().createUnsharedChunkKey(info.streamId()) : context.keys().createChunkKey(info.streamId());
         int sliceBytes = context.container().config().sliceBytes();
         ByteBufAllocator allocator = context.getLoop().getAllocator();
         List<String> writtenKeys = new ArrayList<>();
@@ -366,20 +370,24 @@ final class Compactor {
 
     /** Returns whether {@code sources} are still the stream's slices in their windows. If not, the new chunk is an orphan. */
     private CompletableFuture<Boolean> areLive(List<SliceEntry> sources) {
-        return findLiveKeys(sources).thenApply(keys -> keys.equals(listIndexKeys(sources)));
+        return findLiveKeys(sources, isShared(sources.getFirst())).thenApply(keys -> keys.equals(listIndexKeys(sources)));
     }
 
-    /** Returns the keys of the stream's uncompacted slices up to the last window of {@code sources}. */
-    private CompletableFuture<List<IndexKey>> findLiveKeys(List<SliceEntry> sources) {
+    /** Returns the keys of the stream's uncompacted slices of one kind up to the last window of {@code sources}. */
+    private CompletableFuture<List<IndexKey>> findLiveKeys(List<SliceEntry> sources, boolean shared) {
         long lastWindow =
                 sources.stream().mapToLong(SliceEntry::windowNumber).max().orElseThrow();
         return context.index()
                 .findSlices(
                         IndexRange.ofStream(sources.getFirst().streamId()),
                         summary -> summary.minWindowNumber() <= lastWindow,
-                        sources.size() + 1)
+                        Integer.MAX_VALUE)
                 // A key identifies a slice here, since only a final slice can replace another.
-                .thenApply(Compactor::listIndexKeys);
+                .thenApply(slices -> listIndexKeys(slices.stream().filter(slice -> isShared(slice) == shared).toList()));
+    }
+
+    private static boolean isShared(SliceEntry entry) {
+        return ChunkMetadata.isShared(entry.slice().objectKey());
     }
 
     private static List<IndexKey> listIndexKeys(List<SliceEntry> slices) {

@@ -1,5 +1,6 @@
 package io.tierstream.store.catalog;
 
+import io.tierstream.chunk.ChunkMetadata;
 import io.tierstream.store.index.PageReference;
 import io.tierstream.store.state.Incarnations;
 import java.util.Arrays;
@@ -116,7 +117,16 @@ public final class ObjectKeys {
     }
 
     String createChunkKey(long streamId) {
-        return getStreamPrefix(streamId) + getIncarnationPath(incarnationId) + "compacted-" + nextNumber++ + ".parquet";
+        return createChunkKey(streamId, "compacted-");
+    }
+
+    /** Returns the key for slices that were all in shared chunks. */
+    String createUnsharedChunkKey(long streamId) {
+        return createChunkKey(streamId, ChunkMetadata.UNSHARED_NAME_PREFIX);
+    }
+
+    private String createChunkKey(long streamId, String namePrefix) {
+        return getStreamPrefix(streamId) + getIncarnationPath(incarnationId) + namePrefix + nextNumber++ + ".parquet";
     }
 
     String createPackKey() {
