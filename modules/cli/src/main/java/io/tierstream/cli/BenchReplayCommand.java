@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import io.tierstream.protocol.model.Storage;
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.Report;
@@ -22,6 +23,9 @@ final class BenchReplayCommand extends ScenarioCommand {
             description = "The delay of every read of the object store, without --endpoints. Default: 30ms.")
     Duration getLatency = Duration.ofMillis(30);
 
+    @Option(names = "--storage", paramLabel = "rows|columns", description = "How the stream stores its values. Default: rows.")
+    Storage storage = Storage.ROWS;
+
     BenchReplayCommand() {
         payloadFormat = PayloadFormat.TELEMETRY;
         warmup = Duration.ofSeconds(60);
@@ -29,6 +33,6 @@ final class BenchReplayCommand extends ScenarioCommand {
 
     @Override
     Report runScenario(BenchOptions options, BenchCluster.Launcher launcher) throws IOException, InterruptedException {
-        return ReplayScenario.runScenario(options, getLatency, launcher);
+        return ReplayScenario.runScenario(options, getLatency, storage, launcher);
     }
 }
