@@ -19,8 +19,8 @@ import org.apache.iceberg.util.JsonUtil;
  * first snapshot for the whole history, whereas it refuses to pass from a parent to an overwrite.
  */
 final class SnapshotHistory {
-    /** Bounds the metadata file. */
-    private static final int MAX_SNAPSHOT_COUNT = 512;
+    /** Bounds the metadata file to about 5 MB, for a stream that is flushed more often than once a second. */
+    private static final int MAX_SNAPSHOT_COUNT = 8192;
 
     private SnapshotHistory() {}
 
@@ -43,8 +43,8 @@ final class SnapshotHistory {
     static List<Snapshot> extendHistory(List<Snapshot> earlier, Snapshot append, Snapshot snapshot, Duration retention) {
         List<Snapshot> history = new ArrayList<>(expireSnapshots(earlier, append.timestampMillis() - retention.toMillis()));
         if (!history.isEmpty()) {
-            // Only the current snapshot keeps these, which can be long.
-            history.add(editSnapshot(history.removeLast(), json -> json.withObjectProperty("summary").remove(TableUpdate.END_OFFSETS)));
+            // Only the current snapshot keeps its summary, which can be long.
+            history.add(editSnapshot(history.removeLast(), json -> json.withObjectProperty("summary").retain("operation")));
         }
         history.add(append);
         history.add(editSnapshot(snapshot, json -> {
