@@ -1,11 +1,11 @@
 package io.tierstream.cli;
 
-import io.tierstream.protocol.model.Storage;
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.payload.PayloadFormat;
 import io.tierstream.bench.scenario.ReplayScenario;
+import io.tierstream.protocol.model.Storage;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -23,7 +23,10 @@ final class BenchReplayCommand extends ScenarioCommand {
             description = "The delay of every read of the object store, without --endpoints. Default: 30ms.")
     Duration getLatency = Duration.ofMillis(30);
 
-    @Option(names = "--storage", paramLabel = "rows|columns", description = "How the stream stores its values. Default: rows.")
+    @Option(
+            names = "--storage",
+            paramLabel = "rows|columns",
+            description = "How the stream stores its values. Default: rows.")
     Storage storage = Storage.ROWS;
 
     BenchReplayCommand() {

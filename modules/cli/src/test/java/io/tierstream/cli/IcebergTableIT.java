@@ -85,7 +85,8 @@ class IcebergTableIT {
                 clusterId = client.getAdmin().getClusterStatus().view().clusterId();
                 client.getAdmin().createStream(STREAM_NAME, CONFIG, List.of());
                 SMALL_STREAM_NAMES.forEach(name -> client.getAdmin().createStream(name, CONFIG, List.of()));
-                reader.readSnapshot(getCatalogUrl(fixture.cluster(), 1) + " " + STREAM_NAME); // Starts the streaming read.
+                reader.readSnapshot(
+                        getCatalogUrl(fixture.cluster(), 1) + " " + STREAM_NAME); // Starts the streaming read.
                 mergeLargeChunks(fixture);
                 checkSnapshotsUnderFaults(fixture, reader);
                 metadataUrl = checkFlushedTables(fixture, reader);
@@ -192,12 +193,18 @@ class IcebergTableIT {
                         .toList());
         commands.runCommand("stream flush " + STREAM_NAME);
         if (reader.engine == TableReader.Engine.SPARK) {
-            TableReader.Snapshot snapshot = reader.readSnapshot(getCatalogUrl(fixture.cluster(), 1) + " " + STREAM_NAME);
+            TableReader.Snapshot snapshot =
+                    reader.readSnapshot(getCatalogUrl(fixture.cluster(), 1) + " " + STREAM_NAME);
             assertThat(snapshot.streamingError()).isEmpty();
             // An event that expires in a shared chunk never reaches the table.
             Set<String> streamed = new HashSet<>(snapshot.streamedPositions());
- assertThat(snapshot.streamedPositions().size()).as("the rows of a streaming read, with duplicates").isEqualTo(streamed.size());
- assertThat(history).filteredOn(snapshot::selectsEvent).isNotEmpty().allMatch(event -> streamed.contains(event.segmentId() + ":" + event.offset()));
+            assertThat(snapshot.streamedPositions().size())
+                    .as("the rows of a streaming read, with duplicates")
+                    .isEqualTo(streamed.size());
+            assertThat(history)
+                    .filteredOn(snapshot::selectsEvent)
+                    .isNotEmpty()
+                    .allMatch(event -> streamed.contains(event.segmentId() + ":" + event.offset()));
         }
         return commands.runCommand("stream table %s --json".formatted(STREAM_NAME))
                 .parseJson()
@@ -216,12 +223,17 @@ class IcebergTableIT {
             client.getAdmin().flushTable(STREAM_NAME);
             history.addAll(fixture.readEvents(STREAM_NAME, ReaderOptions.DEFAULT));
 
-            TableReader.Snapshot snapshot = reader.readSnapshot(client.getAdmin().getTableMetadataUrl(STREAM_NAME));
+            TableReader.Snapshot snapshot =
+                    reader.readSnapshot(client.getAdmin().getTableMetadataUrl(STREAM_NAME));
             checkSnapshot(snapshot, true);
             if (reader.engine == TableReader.Engine.SPARK) {
-                assertThat(snapshot.streamingError()).as("a streaming read that cannot continue").containsAnyOf("Cannot process overwrite snapshot", "the snapshot was expired or removed");
-                assertThat(reader.readSnapshot(getCatalogUrl(temporary.getCluster(), 1) + " " + STREAM_NAME + " new").streamingError())
-                        .as("a new streaming read, which would miss the rows from before the restore").contains("Cannot process overwrite snapshot");
+                assertThat(snapshot.streamingError())
+                        .as("a streaming read that cannot continue")
+                        .containsAnyOf("Cannot process overwrite snapshot", "the snapshot was expired or removed");
+                assertThat(reader.readSnapshot(getCatalogUrl(temporary.getCluster(), 1) + " " + STREAM_NAME + " new")
+                                .streamingError())
+                        .as("a new streaming read, which would miss the rows from before the restore")
+                        .contains("Cannot process overwrite snapshot");
             }
         }
     }

@@ -3,7 +3,6 @@ package io.tierstream.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierstream.client.Event;
 import io.tierstream.testkit.MinioServer;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -53,7 +53,9 @@ final class TableReader implements AutoCloseable {
             Instant startTime,
             NavigableMap<Long, Long> endOffsets,
             long deletedRowCount,
-            long laterColumnRowCount, List<String> streamedPositions, String streamingError) {
+            long laterColumnRowCount,
+            List<String> streamedPositions,
+            String streamingError) {
         boolean selectsEvent(Event event) {
             long endOffset = endOffsets.getOrDefault(
                     event.segmentId(), event.segmentId() < endOffsets.lastKey() ? Long.MAX_VALUE : 0);
@@ -132,7 +134,10 @@ final class TableReader implements AutoCloseable {
                 endOffsets,
                 summary.get("total-position-deletes").asLong(),
                 result.get("later_count").asLong(),
- Arrays.stream(summary.path("streamed-positions").asText().split(" ")).filter(position -> !position.isEmpty()).toList(), summary.path("streaming-error").asText());
+                Arrays.stream(summary.path("streamed-positions").asText().split(" "))
+                        .filter(position -> !position.isEmpty())
+                        .toList(),
+                summary.path("streaming-error").asText());
     }
 
     @Override

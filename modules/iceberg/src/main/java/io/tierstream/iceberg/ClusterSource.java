@@ -150,7 +150,8 @@ class ClusterSource {
                 case SELECTION_CHANGED -> {}
             }
         });
-        List<String> transientKeys = removedChunks.keySet().stream().filter(addedKeys::contains).toList();
+        List<String> transientKeys =
+                removedChunks.keySet().stream().filter(addedKeys::contains).toList();
         transientKeys.forEach(addedKeys::remove);
         List<Long> discardedIds = callContainer(
                         layout.homeContainerId(), new GetDiscardedSegments(stream.streamId()), SegmentIds.class)
@@ -164,7 +165,7 @@ class ClusterSource {
                 complete,
                 addedKeys,
                 removedChunks,
- transientKeys,
+                transientKeys,
                 getEndSequences(logs),
                 fetchLogPositions(layout),
                 cut.laterTails());

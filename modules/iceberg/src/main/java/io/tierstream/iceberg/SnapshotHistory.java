@@ -40,11 +40,15 @@ final class SnapshotHistory {
     }
 
     /** Both {@code append} and {@code snapshot} were derived from the last of {@code earlier}, or from an empty table. */
-    static List<Snapshot> extendHistory(List<Snapshot> earlier, Snapshot append, Snapshot snapshot, Duration retention) {
-        List<Snapshot> history = new ArrayList<>(expireSnapshots(earlier, append.timestampMillis() - retention.toMillis()));
+    static List<Snapshot> extendHistory(
+            List<Snapshot> earlier, Snapshot append, Snapshot snapshot, Duration retention) {
+        List<Snapshot> history =
+                new ArrayList<>(expireSnapshots(earlier, append.timestampMillis() - retention.toMillis()));
         if (!history.isEmpty()) {
             // Only the current snapshot keeps its summary, which can be long.
-            history.add(editSnapshot(history.removeLast(), json -> json.withObjectProperty("summary").retain("operation")));
+            history.add(editSnapshot(
+                    history.removeLast(),
+                    json -> json.withObjectProperty("summary").retain("operation")));
         }
         history.add(append);
         history.add(editSnapshot(snapshot, json -> {
@@ -60,7 +64,8 @@ final class SnapshotHistory {
     private static List<Snapshot> expireSnapshots(List<Snapshot> history, long minTimeMillis) {
         int index = 0;
         while (index + 2 < history.size()
-                && (history.get(index + 2).timestampMillis() < minTimeMillis || history.size() - index > MAX_SNAPSHOT_COUNT)) {
+                && (history.get(index + 2).timestampMillis() < minTimeMillis
+                        || history.size() - index > MAX_SNAPSHOT_COUNT)) {
             index += 2;
         }
         if (index == 0) {

@@ -2,9 +2,6 @@ package io.tierstream.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.apache.iceberg.ManifestContent;
-import java.util.HashSet;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierstream.chunk.PositionDeleteWriter;
 import io.tierstream.protocol.message.IcebergMessage.TableVersion;
 import io.tierstream.protocol.model.Bytes;
@@ -13,6 +10,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -22,9 +20,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.LocationProviders;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.Schema;
@@ -38,7 +36,6 @@ import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
-import org.apache.iceberg.util.JsonUtil;
 
 /**
  * One version of a table in the bucket, and the commit of the next. Its current snapshot has one manifest list, so that neither its size nor
@@ -142,7 +139,8 @@ final class StoredTable implements TableOperations {
             Snapshot snapshot = SnapshotParser.fromJson(SnapshotParser.toJson(stored));
             usedKeys.add(BlockingBucket.getKey(snapshot.manifestListLocation()));
             for (ManifestFile manifest : snapshot.allManifests(io())) {
-                if (usedKeys.add(BlockingBucket.getKey(manifest.path())) && manifest.content() == ManifestContent.DELETES) {
+                if (usedKeys.add(BlockingBucket.getKey(manifest.path()))
+                        && manifest.content() == ManifestContent.DELETES) {
                     visitDeleteFiles(List.of(manifest), file -> usedKeys.add(BlockingBucket.getKey(file.location())));
                 }
             }
@@ -251,7 +249,8 @@ final class StoredTable implements TableOperations {
     private TableMetadata createStoredMetadata(List<Snapshot> history, TableProgress progress) {
         TableMetadata.Builder builder = copyDefinition().setProperties(progress.formatProperties());
         history.forEach(builder::addSnapshot);
-        return builder.setBranchSnapshot(history.getLast().snapshotId(), SnapshotRef.MAIN_BRANCH).build();
+        return builder.setBranchSnapshot(history.getLast().snapshotId(), SnapshotRef.MAIN_BRANCH)
+                .build();
     }
 
     private TableMetadata createStagedMetadata(Snapshot snapshot) {

@@ -2,7 +2,6 @@ package io.tierstream.iceberg;
 
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

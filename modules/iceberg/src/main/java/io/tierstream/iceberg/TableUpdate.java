@@ -1,18 +1,15 @@
 package io.tierstream.iceberg;
 
-import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.model.ErrorCode;
-import org.apache.iceberg.exceptions.NotFoundException;
-import org.apache.iceberg.AppendFiles;
-import java.util.function.Function;
-import java.time.Duration;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.chunk.ChunkMetadata;
 import io.tierstream.chunk.ChunkMetadata.Bounds;
 import io.tierstream.chunk.ChunkMetadata.SliceStatistics;
 import io.tierstream.chunk.PositionDeleteWriter;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -25,8 +22,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestFile;
@@ -35,6 +34,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.ManifestEvaluator;
@@ -134,13 +134,15 @@ final class TableUpdate {
 
     /** Returns the chunks that have each new event once and no other, or null if they are unknown or more than one batch. */
     private @Nullable List<String> listAppendedKeys() {
-        boolean hidesOldRows = selection.startMicros() > 0 || !selection.discardedSegmentIds().isEmpty();
+        boolean hidesOldRows =
+                selection.startMicros() > 0 || !selection.discardedSegmentIds().isEmpty();
         if (changes.complete() && (base.hasSnapshot() || hidesOldRows)) {
             return null;
         }
         Stream<String> keys = changes.complete()
                 ? changes.addedKeys().stream()
-                : Stream.concat(changes.addedKeys().stream(), changes.transientKeys().stream()).filter(ChunkMetadata::hasNewEvents);
+                : Stream.concat(changes.addedKeys().stream(), changes.transientKeys().stream())
+                        .filter(ChunkMetadata::hasNewEvents);
         List<String> appendedKeys = keys.limit(memory.getBatchSize() + 1L).toList();
         return appendedKeys.size() > memory.getBatchSize() ? null : appendedKeys;
     }
@@ -151,7 +153,11 @@ final class TableUpdate {
         try {
             Blocking.mapInParallel(executor, keys, key -> {
                         long sizeBytes = bucket.getObjectSize(key);
-                        return readFooter(key, sizeBytes, chunk -> TableSchema.describeChunk(bucket.getUrl(key), sizeBytes, chunk.listSlices(), List.of()));
+                        return readFooter(
+                                key,
+                                sizeBytes,
+                                chunk -> TableSchema.describeChunk(
+                                        bucket.getUrl(key), sizeBytes, chunk.listSlices(), List.of()));
                     })
                     .forEach(append::appendFile);
         } catch (NotFoundException exception) {
@@ -301,7 +307,10 @@ final class TableUpdate {
         int footerBytes = ChunkMetadata.getFooterLength(key, tail);
         return footerBytes <= tailBytes
                 ? reader.apply(ChunkMetadata.decodeFooter(key, tail))
-                : memory.runWithFooter(footerBytes, () -> reader.apply(ChunkMetadata.decodeFooter(key, bucket.readRange(key, sizeBytes - footerBytes, footerBytes))));
+                : memory.runWithFooter(
+                        footerBytes,
+                        () -> reader.apply(ChunkMetadata.decodeFooter(
+                                key, bucket.readRange(key, sizeBytes - footerBytes, footerBytes))));
     }
 
     private FileChange selectRows(String key, @Nullable TableFile stored, long sizeBytes, ChunkMetadata chunk) {

@@ -50,7 +50,8 @@ final class TableWriter {
             String clusterId,
             BlockingBucket bucket,
             TableLocks locks,
-            ExecutorService fileExecutor, Duration snapshotRetention) {
+            ExecutorService fileExecutor,
+            Duration snapshotRetention) {
         this.snapshotRetention = snapshotRetention;
         this.cluster = cluster;
         this.clusterId = clusterId;
@@ -172,7 +173,10 @@ final class TableWriter {
         locks.runExclusively(keys, () -> {
             StoredTable table = StoredTable.loadNewest(bucket, keys);
             if (table.hasSnapshot()) {
-                table.commitSnapshots(SnapshotHistory.restartHistory(table.withoutSnapshot().openTable().newAppend().apply()), TableProgress.NONE);
+                table.commitSnapshots(
+                        SnapshotHistory.restartHistory(
+                                table.withoutSnapshot().openTable().newAppend().apply()),
+                        TableProgress.NONE);
                 bucket.writeObject(keys.getTombstoneKey(), new byte[1]); // The check reads its first byte.
             }
             targetsByStreamId.remove(keys.streamId());

@@ -2,7 +2,6 @@ package io.tierstream.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import io.netty.buffer.ByteBufAllocator;
 import io.tierstream.chunk.ChunkMetadata.Bounds;
 import io.tierstream.chunk.ChunkMetadata.SliceStatistics;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -110,7 +110,8 @@ class LongHistoryTest {
                 selection,
                 false,
                 new HashSet<>(Set.of(key)),
-                Map.of("new-" + (index - 1), END_MICROS + index), List.of(),
+                Map.of("new-" + (index - 1), END_MICROS + index),
+                List.of(),
                 Map.of(),
                 Map.of(),
                 List.of());

@@ -3,13 +3,13 @@ package io.tierstream.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
 import io.netty.buffer.ByteBufAllocator;
 import io.tierstream.chunk.ChunkWriter;
 import io.tierstream.chunk.SliceInput;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

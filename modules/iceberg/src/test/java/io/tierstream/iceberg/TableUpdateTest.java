@@ -4,11 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.apache.iceberg.util.SnapshotUtil;
-import org.apache.iceberg.DataOperations;
-import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.Table;
-import java.time.Duration;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -24,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -39,10 +35,14 @@ import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -252,13 +252,19 @@ class TableUpdateTest {
         concatenateChunks("/compacted-1", List.of(first, second));
         storeChunk("/compacted-unshared-2", createSlice(2, 0, 10, BASE_MICROS));
         transientKeys = List.of("b");
-        commit(NO_START, Map.of(1L, 100L, 2L, 0L), Set.of("/compacted-1", "/compacted-unshared-2"), Map.of("a", BASE_MICROS, "b", BASE_MICROS + 50));
+        commit(
+                NO_START,
+                Map.of(1L, 100L, 2L, 0L),
+                Set.of("/compacted-1", "/compacted-unshared-2"),
+                Map.of("a", BASE_MICROS, "b", BASE_MICROS + 50));
         transientKeys = List.of();
         commit(BASE_MICROS + 5, Map.of(3L, 0L), Set.of(), Map.of());
         cleaner.runPass();
         cleaner.runPass();
 
-        assertThat(listOperations()).containsExactly("append a", "replace", "append /compacted-unshared-2 b", "replace", "append", "replace");
+        assertThat(listOperations())
+                .containsExactly(
+                        "append a", "replace", "append /compacted-unshared-2 b", "replace", "append", "replace");
         assertThat(readRows()).isEqualTo(concatenate(listPositions(1, 5, 100), listPositions(2, 5, 10)));
     }
 
@@ -268,11 +274,13 @@ class TableUpdateTest {
         for (int index = 0; index < 4; index++) {
             storeChunk("c" + index, createSlice(1, 10L * index, 10, BASE_MICROS));
             commit(loadTable(), index == 0, NO_START, Map.of(2L, 0L), Set.of("c" + index), Map.of());
-            while (System.currentTimeMillis() <= loadTable().current().currentSnapshot().timestampMillis()) {
+            while (System.currentTimeMillis()
+                    <= loadTable().current().currentSnapshot().timestampMillis()) {
                 Thread.onSpinWait();
             }
         }
-        assertThat(listOperations()).containsExactly("overwrite", "overwrite", "append c2", "replace", "append c3", "replace");
+        assertThat(listOperations())
+                .containsExactly("overwrite", "overwrite", "append c2", "replace", "append c3", "replace");
 
         commit(loadTable(), true, NO_START, Map.of(2L, 0L), Set.of("c0"), Map.of());
         assertThat(listOperations()).containsExactly("overwrite", "overwrite");
@@ -378,7 +386,15 @@ class TableUpdateTest {
             Map<String, Long> removedChunks) {
         var selection = new RowSelection(startMicros, new TreeMap<>(endOffsets), discardedIds);
         var changes = new StreamChanges(
-                "cluster", selection, complete, new TreeSet<>(addedKeys), removedChunks, transientKeys, Map.of(), Map.of(), List.of());
+                "cluster",
+                selection,
+                complete,
+                new TreeSet<>(addedKeys),
+                removedChunks,
+                transientKeys,
+                Map.of(),
+                Map.of(),
+                List.of());
         try (var memory = new TableMemory(2L << 30).openReservation()) {
             new TableUpdate(bucket, executor, base, changes, memory).commitVersion(snapshotRetention);
         }

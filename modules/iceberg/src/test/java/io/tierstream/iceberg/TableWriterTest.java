@@ -454,7 +454,8 @@ class TableWriterTest {
                     selection,
                     complete,
                     new TreeSet<>(complete ? chunkKeys : addedKeys),
-                    Map.of(), List.of(),
+                    Map.of(),
+                    List.of(),
                     Map.of(),
                     fetchLogPositions(layout),
                     cut.laterTails());

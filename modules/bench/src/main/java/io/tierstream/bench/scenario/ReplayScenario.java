@@ -1,6 +1,5 @@
 package io.tierstream.bench.scenario;
 
-import io.tierstream.protocol.model.Storage;
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.FaultControl;
@@ -8,6 +7,7 @@ import io.tierstream.bench.FaultControl.ObjectStoreFaults;
 import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.Report;
 import io.tierstream.bench.load.Flow;
+import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,14 +24,16 @@ public final class ReplayScenario {
     private ReplayScenario() {}
 
     /** {@code getLatency} delays every read of the object store, on a cluster that is started for the run. */
-    public static Report runScenario(BenchOptions options, Duration getLatency, Storage storage, BenchCluster.Launcher launcher)
+    public static Report runScenario(
+            BenchOptions options, Duration getLatency, Storage storage, BenchCluster.Launcher launcher)
             throws IOException, InterruptedException {
         BenchOptions.checkRange("warm-up in seconds", options.warmup().toSeconds(), 4, 3600);
         var keySpace = new KeySpace(options.keyCount(), options.skew(), options.seed());
         Duration halfWarmup = options.warmup().dividedBy(2);
         Flow flow = Flow.createRamp(
                 keySpace, options.rate(), halfWarmup.compareTo(RAMP_DURATION) < 0 ? halfWarmup : RAMP_DURATION);
-        var workload = new LoadRun.Workload("replay", keySpace, StreamConfig.DEFAULT.withColumns(List.of(), storage), List.of(), List.of(flow));
+        var workload = new LoadRun.Workload(
+                "replay", keySpace, StreamConfig.DEFAULT.withColumns(List.of(), storage), List.of(), List.of(flow));
         try (BenchCluster cluster =
                         launcher.launchCluster(Map.of("history.cache", "false"), options.estimateAppendedBytes());
                 var run = new LoadRun(options, cluster, workload);

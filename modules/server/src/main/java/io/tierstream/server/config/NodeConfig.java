@@ -198,8 +198,11 @@ public final class NodeConfig {
         refuseWithOtherCredentials(Settings.OBJECT_STORE_WEB_IDENTITY_TOKEN_FILE, CredentialType.WEB_IDENTITY);
         refuseWithOtherCredentials(
                 Settings.OBJECT_STORE_CREDENTIALS_ENDPOINT, CredentialType.WEB_IDENTITY, CredentialType.INSTANCE_ROLE);
-        if (getValue(Settings.OBJECT_STORE_KMS_KEY_ID).isPresent() && !getValue(Settings.OBJECT_STORE_ENCRYPTION).orElse("").startsWith("aws:kms")) {
-            throw createRefusal("setting %s has no effect unless object-store.encryption is aws:kms or aws:kms:dsse", Settings.OBJECT_STORE_KMS_KEY_ID.name());
+        if (getValue(Settings.OBJECT_STORE_KMS_KEY_ID).isPresent()
+                && !getValue(Settings.OBJECT_STORE_ENCRYPTION).orElse("").startsWith("aws:kms")) {
+            throw createRefusal(
+                    "setting %s has no effect unless object-store.encryption is aws:kms or aws:kms:dsse",
+                    Settings.OBJECT_STORE_KMS_KEY_ID.name());
         }
         if (credentialType == CredentialType.STATIC) {
             requireOnStore(Settings.OBJECT_STORE_ACCESS_KEY_ID);

@@ -288,8 +288,8 @@ public final class Settings {
             SettingType.ofChoice(List.of("AES256", "aws:kms", "aws:kms:dsse")),
             "The server-side encryption that each upload requests. Without it, the bucket's default applies.");
 
-    public static final Setting<Optional<String>> OBJECT_STORE_KMS_KEY_ID = defineOptional(
-            "object-store.kms-key-id", SettingType.TEXT, "The key for `aws:kms` and `aws:kms:dsse`.");
+    public static final Setting<Optional<String>> OBJECT_STORE_KMS_KEY_ID =
+            defineOptional("object-store.kms-key-id", SettingType.TEXT, "The key for `aws:kms` and `aws:kms:dsse`.");
 
     public static final Setting<Optional<String>> OBJECT_STORE_BUCKET = defineOptional(
             "object-store.bucket", SettingType.TEXT, "The existing bucket for chunks. Required on a store node.");

@@ -10,10 +10,13 @@ import org.jspecify.annotations.Nullable;
  * @param algorithm null for the bucket's default
  * @param kmsKeyId null for the service's default key
  */
-public record Encryption(@Nullable String algorithm, @Nullable String kmsKeyId) {
+public record Encryption(
+        @Nullable String algorithm, @Nullable String kmsKeyId) {
     public static final Encryption BUCKET_DEFAULT = new Encryption(null, null);
 
     public static Encryption ofNode(NodeConfig config) {
-        return new Encryption(config.getValue(Settings.OBJECT_STORE_ENCRYPTION).orElse(null), config.getValue(Settings.OBJECT_STORE_KMS_KEY_ID).orElse(null));
+        return new Encryption(
+                config.getValue(Settings.OBJECT_STORE_ENCRYPTION).orElse(null),
+                config.getValue(Settings.OBJECT_STORE_KMS_KEY_ID).orElse(null));
     }
 }

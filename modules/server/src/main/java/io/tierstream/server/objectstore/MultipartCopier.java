@@ -96,7 +96,8 @@ final class MultipartCopier {
                         key,
                         client -> client.createMultipartUpload(request -> request.bucket(bucket)
                                 .key(key)
-.serverSideEncryption(encryption.algorithm()).ssekmsKeyId(encryption.kmsKeyId())
+                                .serverSideEncryption(encryption.algorithm())
+                                .ssekmsKeyId(encryption.kmsKeyId())
                                 .checksumAlgorithm(partChecksums ? ChecksumAlgorithm.CRC32_C : null)))
                 .thenApply(response -> new Upload(key, requireField("UploadId", response.uploadId()), partChecksums))
                 .thenCompose(upload -> Futures.collectResults(ObjectRange.startRequests(

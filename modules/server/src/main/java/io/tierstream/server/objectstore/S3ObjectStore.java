@@ -1,8 +1,5 @@
 package io.tierstream.server.objectstore;
 
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import java.time.Duration;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -17,6 +14,7 @@ import io.tierstream.protocol.runtime.ObjectRange;
 import io.tierstream.protocol.runtime.ObjectStore;
 import java.io.IOException;
 import java.security.cert.CertificateException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
@@ -27,9 +25,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,7 +69,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private static final int SLOW_PART_BYTES = 64 << 10;
 
     /** The delays before the repeats of a small read that the service has throttled. */
-    private static final List<Duration> THROTTLE_DELAYS = List.of(Duration.ofMillis(10), Duration.ofMillis(30), Duration.ofMillis(60), Duration.ofMillis(100));
+    private static final List<Duration> THROTTLE_DELAYS =
+            List.of(Duration.ofMillis(10), Duration.ofMillis(30), Duration.ofMillis(60), Duration.ofMillis(100));
 
     private static final int SLOW_DOWN = 503;
 
@@ -128,7 +129,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 client -> client.putObject(
                                 request -> request.bucket(bucket)
                                         .key(key)
-                                        .ifNoneMatch(ifNoneMatch).serverSideEncryption(encryption.algorithm()).ssekmsKeyId(encryption.kmsKeyId())
+                                        .ifNoneMatch(ifNoneMatch)
+                                        .serverSideEncryption(encryption.algorithm())
+                                        .ssekmsKeyId(encryption.kmsKeyId())
                                         .checksumCRC32C(body.computeChecksum()),
                                 body)
                         .thenAccept(response -> requireField("ETag", response.eTag())),
@@ -180,12 +183,16 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         return result;
     }
 
-    private static <T> void sendAttempt(Supplier<CompletableFuture<T>> request, int repeatCount, CompletableFuture<T> result) {
+    private static <T> void sendAttempt(
+            Supplier<CompletableFuture<T>> request, int repeatCount, CompletableFuture<T> result) {
         var _ = request.get().whenComplete((value, failure) -> {
             if (failure == null) {
                 result.complete(value);
-            } else if (repeatCount < THROTTLE_DELAYS.size() && failure.getCause() instanceof S3Exception cause && cause.statusCode() == SLOW_DOWN) {
-                CompletableFuture.delayedExecutor(THROTTLE_DELAYS.get(repeatCount).toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
+            } else if (repeatCount < THROTTLE_DELAYS.size()
+                    && failure.getCause() instanceof S3Exception cause
+                    && cause.statusCode() == SLOW_DOWN) {
+                CompletableFuture.delayedExecutor(
+                                THROTTLE_DELAYS.get(repeatCount).toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
                         .execute(() -> sendAttempt(request, repeatCount + 1, result));
             } else {
                 result.completeExceptionally(failure);
@@ -389,7 +396,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             abortActions.remove(abortAction);
             cleanup.accept(failure == null);
             if (failure != null) {
-                if (Completions.unwrapFailure(failure) instanceof S3Exception cause && cause.awsErrorDetails() != null && "ExpiredToken".equals(cause.awsErrorDetails().errorCode())) {
+                if (Completions.unwrapFailure(failure) instanceof S3Exception cause
+                        && cause.awsErrorDetails() != null
+                        && "ExpiredToken".equals(cause.awsErrorDetails().errorCode())) {
                     transport.renewCredentials();
                 }
                 result.completeExceptionally(translateFailure(method + " " + getUrl(key), failure));

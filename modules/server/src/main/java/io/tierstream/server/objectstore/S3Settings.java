@@ -41,13 +41,34 @@ public record S3Settings(
     }
 
     /** Uses default limits. The request timeout is long, so that a slow upload is not restarted while it progresses. */
-    private S3Settings(URI endpoint, String region, String bucket, boolean virtualHost, CredentialSource credentials, Encryption encryption) {
-        this(endpoint, region, bucket, virtualHost, credentials, encryption, 128, Duration.ofSeconds(30), Duration.ofMinutes(10));
+    private S3Settings(
+            URI endpoint,
+            String region,
+            String bucket,
+            boolean virtualHost,
+            CredentialSource credentials,
+            Encryption encryption) {
+        this(
+                endpoint,
+                region,
+                bucket,
+                virtualHost,
+                credentials,
+                encryption,
+                128,
+                Duration.ofSeconds(30),
+                Duration.ofMinutes(10));
     }
 
     /** Uses default limits, path-style addresses and a static key. */
     public S3Settings(URI endpoint, String region, String bucket, String accessKey, String secretKey) {
-        this(endpoint, region, bucket, false, new CredentialSource.StaticKey(accessKey, secretKey, null), Encryption.BUCKET_DEFAULT);
+        this(
+                endpoint,
+                region,
+                bucket,
+                false,
+                new CredentialSource.StaticKey(accessKey, secretKey, null),
+                Encryption.BUCKET_DEFAULT);
     }
 
     static void checkNotBlank(String name, String value) {
@@ -75,6 +96,7 @@ public record S3Settings(
                 config.getValue(Settings.OBJECT_STORE_REGION),
                 bucket,
                 config.getValue(Settings.OBJECT_STORE_ADDRESSING).equals(Settings.VIRTUAL_HOST_ADDRESSING),
-                CredentialSource.ofNode(config), Encryption.ofNode(config));
+                CredentialSource.ofNode(config),
+                Encryption.ofNode(config));
     }
 }

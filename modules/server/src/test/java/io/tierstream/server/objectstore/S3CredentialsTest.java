@@ -4,17 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tierstream.protocol.runtime.ObjectRange;
-import io.netty.buffer.Unpooled;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Collections;
-import java.util.Queue;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.ObjectRange;
 import io.tierstream.server.config.NodeConfig;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -27,10 +24,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -184,11 +184,14 @@ class S3CredentialsTest {
 
         store.putObject("key", Unpooled.wrappedBuffer(new byte[1])).join();
         var range = new ObjectRange("key", 0, MultipartCopier.MIN_PART_BYTES, 0);
-        assertThatThrownBy(store.composeObject("copy", List.of(range), new byte[1])::join).hasMessageContaining("UploadId");
+        assertThatThrownBy(store.composeObject("copy", List.of(range), new byte[1])::join)
+                .hasMessageContaining("UploadId");
 
         assertThat(requests).hasSize(2).allSatisfy(request -> {
-            assertThat(request.headers().getFirst("x-amz-server-side-encryption")).isEqualTo("aws:kms");
-            assertThat(request.headers().getFirst("x-amz-server-side-encryption-aws-kms-key-id")).isEqualTo("fleet-key");
+            assertThat(request.headers().getFirst("x-amz-server-side-encryption"))
+                    .isEqualTo("aws:kms");
+            assertThat(request.headers().getFirst("x-amz-server-side-encryption-aws-kms-key-id"))
+                    .isEqualTo("fleet-key");
         });
     }
 
@@ -320,9 +323,11 @@ class S3CredentialsTest {
         }
         exchange.getResponseHeaders().add("ETag", "tag");
         Map.Entry<Integer, String> error = forBucket ? bucketErrors.poll() : null;
-        String bucketResponse = error != null ? "<Error><Code>" + error.getValue() + "</Code></Error>" : body.isEmpty()
-                ? "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
-                : "<DeleteResult/>";
+        String bucketResponse = error != null
+                ? "<Error><Code>" + error.getValue() + "</Code></Error>"
+                : body.isEmpty()
+                        ? "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
+                        : "<DeleteResult/>";
         byte[] response = (forBucket ? bucketResponse : createIssuerResponse(path)).getBytes(UTF_8);
         exchange.sendResponseHeaders(error != null ? error.getKey() : forBucket ? 200 : issuerStatus, response.length);
         exchange.getResponseBody().write(response);

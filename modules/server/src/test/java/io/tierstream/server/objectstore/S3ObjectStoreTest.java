@@ -431,7 +431,8 @@ class S3ObjectStoreTest {
                 BUCKET,
                 false,
                 new CredentialSource.StaticKey("access", "secret", null),
- Encryption.BUCKET_DEFAULT, 64,
+                Encryption.BUCKET_DEFAULT,
+                64,
                 idleTimeout,
                 requestTimeout);
     }

@@ -194,8 +194,7 @@ final class Compactor {
                         IndexRange.ofStream(streamId),
                         createUncompactedFilter(stream, SliceEntry.FINAL - 1).and(bounds::overlapsSummary),
                         Collectors.filtering(
-                                createLiveSegmentFilter(stream)
-                                        .and(Compactor::isShared),
+                                createLiveSegmentFilter(stream).and(Compactor::isShared),
                                 Collectors.toMap(
                                         SliceEntry::segmentId, SharedRange::ofSlice, SharedRange::combineWith)));
         return search.whenComplete(
@@ -252,7 +251,8 @@ final class Compactor {
                 .thenCompose(sources -> sources.isEmpty()
                         ? CompletableFuture.completedFuture(sources)
                         : readSlices(sources, slowBucketAllowed)
-                                .thenCompose(contents -> rewriteLiveSlices(stream, sources, contents, true).thenCompose(_ -> rewriteLiveSlices(stream, sources, contents, false)))
+                                .thenCompose(contents -> rewriteLiveSlices(stream, sources, contents, true)
+                                        .thenCompose(_ -> rewriteLiveSlices(stream, sources, contents, false)))
                                 .thenApply(_ -> sources))
                 .whenComplete((_, failure) -> {
                     // A damaged chunk must not hold up the other streams.
@@ -318,7 +318,8 @@ final class Compactor {
      * Rewrites those of {@code sources} that were not removed during the reads of {@code contents}, and whose chunks are {@code shared}
      * or not. The two kinds stay apart, since only the first are new to an incremental reader of the table.
      */
-    private CompletableFuture<Void> rewriteLiveSlices(StoredStream stream, List<SliceEntry> sources, List<ByteBuf> contents, boolean shared) {
+    private CompletableFuture<Void> rewriteLiveSlices(
+            StoredStream stream, List<SliceEntry> sources, List<ByteBuf> contents, boolean shared) {
         if (sources.stream().noneMatch(source -> isShared(source) == shared)) {
             return CompletableFuture.completedFuture(null);
         }
@@ -345,7 +346,9 @@ final class Compactor {
     private CompletableFuture<Void> rewriteSlices(
             StoredStream stream, List<SliceEntry> sources, List<ByteBuf> contents) {
         StreamInfo info = stream.getInfo();
-        String objectKey = isShared(sources.getFirst()) ? context.keys().createUnsharedChunkKey(info.streamId()) : context.keys().createChunkKey(info.streamId());
+        String objectKey = isShared(sources.getFirst())
+                ? context.keys().createUnsharedChunkKey(info.streamId())
+                : context.keys().createChunkKey(info.streamId());
         int sliceBytes = context.container().config().sliceBytes();
         ByteBufAllocator allocator = context.getLoop().getAllocator();
         List<String> writtenKeys = new ArrayList<>();
@@ -370,7 +373,8 @@ final class Compactor {
 
     /** Returns whether {@code sources} are still the stream's slices in their windows. If not, the new chunk is an orphan. */
     private CompletableFuture<Boolean> areLive(List<SliceEntry> sources) {
-        return findLiveKeys(sources, isShared(sources.getFirst())).thenApply(keys -> keys.equals(listIndexKeys(sources)));
+        return findLiveKeys(sources, isShared(sources.getFirst()))
+                .thenApply(keys -> keys.equals(listIndexKeys(sources)));
     }
 
     /** Returns the keys of the stream's uncompacted slices of one kind up to the last window of {@code sources}. */
@@ -383,7 +387,9 @@ final class Compactor {
                         summary -> summary.minWindowNumber() <= lastWindow,
                         Integer.MAX_VALUE)
                 // A key identifies a slice here, since only a final slice can replace another.
-                .thenApply(slices -> listIndexKeys(slices.stream().filter(slice -> isShared(slice) == shared).toList()));
+                .thenApply(slices -> listIndexKeys(slices.stream()
+                        .filter(slice -> isShared(slice) == shared)
+                        .toList()));
     }
 
     private static boolean isShared(SliceEntry entry) {
