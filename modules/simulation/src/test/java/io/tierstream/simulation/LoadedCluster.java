@@ -57,8 +57,18 @@ final class LoadedCluster {
         return Duration.ofNanos(Math.max(maxLatencyNanos, pendingNanos));
     }
 
+    /** Makes {@link #getMaxLatency} forget the appends that are acknowledged. */
+    void resetMaxLatency() {
+        maxLatencyNanos = 0;
+    }
+
     ClusterStatus fetchStatus() {
         return script.awaitResult(script.admin.getClusterStatus());
+    }
+
+    long fetchEpoch() {
+        return script.awaitResult(script.admin.getLayout(ScriptedCluster.STREAM_NAME))
+                .epoch();
     }
 
     void drainNode(int nodeId) {
