@@ -145,6 +145,19 @@ class HealthTest {
     }
 
     @Test
+    void storeWithSomewhatLateThreadsKeepsLoadAndReplicasWhileTheOthersAreLate() {
+        containers.commitLatencyNanos = _ -> 10_000_000;
+        cluster.nodes.values().forEach(node -> node.work = createReport(new Delays(10_000, 200, 500, 100), 0));
+        cluster.nodes.get(5).work = createReport(new Delays(12_000, 3000, 3000, 100), 0);
+        cluster.nodes.get(7).work = createReport(new Delays(12_000, 10_000, 10_000, 100), 0);
+        setLoad(3500e6);
+        runForSeconds(20);
+
+        assertThat(getLoadsByNode()).containsKey(5).doesNotContainKey(7);
+        assertThat(containers.slowNodeIds).containsExactly(7);
+    }
+
+    @Test
     void loadedContainerOfAFailedStoreGoesToAnIdleStore() {
         Map<Integer, Double> loadsBefore = getLoadsByNode();
         TestNode failed = getLoadedNode();

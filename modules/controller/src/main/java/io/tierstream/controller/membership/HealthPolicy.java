@@ -45,11 +45,11 @@ final class HealthPolicy {
      * The verdict on a store.
      *
      * @param weight the part of its present load that the store can handle in time, from 0 to 1
-     * @param minWeight the part of an equal share that it must keep
+     * @param minWeight the part of an equal share that it must keep, because the others have no capacity for it
      * @param cause null if {@code weight} is 1
      */
     record Health(double weight, double minWeight, @Nullable Cause cause) {
-        static final Health GOOD = new Health(1, 0, null);
+        static final Health GOOD = new Health(1, 1, null);
 
         static Health createFailure(Cause cause) {
             return new Health(0, 0, cause);
@@ -103,18 +103,29 @@ final class HealthPolicy {
         if (failure != null) {
             return Health.createFailure(failure);
         }
+        Health worst = Health.GOOD;
         for (DelayRule rule : DELAY_RULES) {
-            long delayMicros = rule.delay.applyAsLong(report.delays());
-            if (delayMicros > rule.minMicros) {
-                double minRate = PEER_RATE_FRACTION * report.commits().bytesPerSecond();
-                long peerMicros = findPeerMedian(nodeId, rule.delay, minRate, cluster);
-                double weight = Math.max(rule.minMicros, (double) rule.peerFactor * peerMicros) / delayMicros;
-                if (weight < 1) {
-                    return new Health(weight, peerMicros > rule.minMicros ? MIN_OVERLOADED_WEIGHT : 0, rule.cause);
-                }
-            }
+            Health health = applyRule(rule, nodeId, report, cluster);
+            worst = health.minWeight < worst.minWeight ? health : worst;
         }
-        return Health.GOOD;
+        return worst;
+    }
+
+    private static Health applyRule(DelayRule rule, int nodeId, WorkReport report, ClusterBaseline cluster) {
+        long delayMicros = rule.delay.applyAsLong(report.delays());
+        if (delayMicros <= rule.minMicros) {
+            return Health.GOOD;
+        }
+        double minRate = PEER_RATE_FRACTION * report.commits().bytesPerSecond();
+        long peerMicros = findPeerMedian(nodeId, rule.delay, minRate, cluster);
+        double weight = Math.max(rule.minMicros, (double) rule.peerFactor * peerMicros) / delayMicros;
+        if (weight >= 1) {
+            return Health.GOOD;
+        } else if (findPeerMedian(nodeId, Delays::appendMicros, minRate, cluster) <= Delays.MAX_PROMPT_APPEND_MICROS) {
+            return new Health(weight, 0, rule.cause);
+        }
+        // Less load does not make threads punctual, so that weight follows the delay instead of falling until it ends.
+        return new Health(weight, rule.cause == Cause.LATE_THREADS ? weight * weight : MIN_OVERLOADED_WEIGHT, rule.cause);
     }
 
     private static @Nullable Cause findFailure(

@@ -61,7 +61,7 @@ final class StoreWeight {
         cause = present;
         double factor =
                 StrictMath.pow(Math.clamp(health.weight(), MIN_FACTOR, MAX_FACTOR), elapsedNanos / RESPONSE_NANOS);
-        weight = Math.max(weight * factor, health.minWeight());
+        weight = Math.max(weight * factor, Math.min(health.minWeight(), weight + (double) elapsedNanos / recoveryNanos));
     }
 
     double getWeight() {

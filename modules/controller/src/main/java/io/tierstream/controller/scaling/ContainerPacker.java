@@ -2,6 +2,7 @@ package io.tierstream.controller.scaling;
 
 import io.tierstream.controller.scaling.ContainerLoad.Use;
 import io.tierstream.controller.scaling.Placement.Store;
+import io.tierstream.protocol.model.WorkReport.Delays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -33,9 +34,7 @@ final class ContainerPacker {
     /** The use of a core that a shrink may cause if CPU is proportional to load. Most of it is spent for each request instead. */
     private static final int SHRUNK_CPU_PERCENT = 80;
 
-    /** Beyond this mean time from arrival to commit, appends miss a p99 of 20 ms. */
-    private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(7);
-
+    private static final long MAX_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(Delays.MAX_PROMPT_APPEND_MICROS);
     private static final long PREFERRED_DELAY_NANOS = MAX_DELAY_NANOS * 9 / 10;
 
     /** A failure then stalls only a part of the keys, and the stores that take over run compiled code. */

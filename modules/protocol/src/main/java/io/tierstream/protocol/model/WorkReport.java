@@ -21,6 +21,9 @@ public record WorkReport(Commits commits, Requests objectReads, Requests objectW
     public record Delays(long appendMicros, long idlestLoopMicros, long busiestLoopMicros, long workerMicros) {
         public static final Delays UNKNOWN = new Delays(-1, -1, -1, -1);
 
+        /** Beyond this {@code appendMicros}, appends miss a p99 of 20 ms. */
+        public static final long MAX_PROMPT_APPEND_MICROS = 7_000;
+
         /** The limit of each sample of a loop's delay, so that a single pause leaves the mean soon. */
         public static final long MAX_LOOP_MICROS = 20_000;
     }
