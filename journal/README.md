@@ -47,6 +47,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 - [Failure detection](failure-detection.md)
 - [Failover time](failover.md)
 - [Grey failures](grey-failures.md)
+- [One health policy](health-policy.md)
 - [Cut-off clients and early stops](forwarding-and-stops.md)
 - [Starting and stopping a node](node-lifecycle.md)
 

@@ -9,10 +9,10 @@
 **Fix.** A store without a present symptom is replaced at once if either cause is a failure: `UNREACHABLE` or `OBJECT_STORE`. A voter that adopts
 another voter's decision applies the same rule. Symptoms are detected as before, so overload and an outage of the whole object store give none.
 
-**Limit.** If both causes are slowness, the 15 s remain. A store without containers cannot show that it is still slow, and overload follows the containers,
-so an immediate replacement would move them back and forth. `ProbationTest.slowStoreReplacesARecoveredSlowStoreOnProbation` shows the wait, as an expected failure.
+If both causes are slowness, a store in its first probation is replaced too. A store without containers cannot show that it is still slow, so it gets this one trial. After a relapse the 15 s remain,
+which keeps containers from moving back and forth between two slow stores. The second store's segments leave it meanwhile, by its [weight](../health-policy.md).
 
-**Tests.** `ProbationTest.failingStoreReplacesAStoreWithoutSymptomsOnProbation` and `slowStoreReplacesAFailingStoreOnProbationOnlyAfterTheFailureEnds`.
+**Tests.** `ProbationTest.slowStoreReplacesARecoveredSlowStoreOnProbation`, `failingStoreReplacesAStoreWithoutSymptomsOnProbation` and `slowStoreReplacesAFailingStoreOnProbationOnlyAfterTheFailureEnds`.
 `objectStoreOutageDoesNotReplaceAStoreOnProbation` covers the outage.
 
 **Cost.** With two impaired stores of three, one whose fault shows only under load receives containers again earlier.

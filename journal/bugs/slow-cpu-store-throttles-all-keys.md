@@ -1,11 +1,11 @@
-# A store whose tiering gets no CPU keeps its containers
-
-**Open.** Nothing is lost, and [status reports it](starved-tiering-status-healthy.md).
+# A store whose tiering gets no CPU kept its containers
 
 **Found by** a model tester, with one of nine nodes confined to an eighth of a core. With journals of 1 GiB, appends to healthy nodes were throttled after 25 to 55 s. With the default 4 GiB, none were in 290 s.
 
-**Cause.** The store still commits promptly, so it has no symptom for probation. Its untiered entries fill the journals of its replicas.
+**Cause.** The store still committed, so it had no symptom for probation. Its untiered entries filled the journals of its replicas, and the throttled stores looked idle and attracted segments.
 
-**Not built.** Probation for every `tiering_delayed` would also hit the busiest store when the object store is saturated. A symptom for the encoding alone needs measurements of large backlogs, which queue there too.
+**Fix.** The [health policy](../health-policy.md) takes the load from a store whose threads run late, and the containers from one whose tiering threads have not run for 10 s.
 
-**Test.** `TieringDelayTest.movesContainersFromAStoreWhoseWorkersGetNoCpu` is expected to fail.
+**Tests.** `TieringDelayTest.movesContainersFromAStoreWhoseWorkersGetNoCpu`, `SlowNodeTest` and `HealthTest`.
+
+**Cost.** Each container loop wakes ten more times a second.
