@@ -40,7 +40,11 @@ its keys for a recovery, so [probation](grey-failures.md) keeps its thresholds o
 
 Nine nodes on a quiet 32-core machine, 80,000 JSON events/s, one run of each fault. Keys were sampled once a second.
 
-@TABLE@
+| Fault of a loaded node | It owned no key after |
+| --- | --- |
+| An eighth of a core | 3.1 s |
+| Stopped for 50 of every 100 ms | 2.1 s |
+| Stopped for 150 of every 300 ms | 3.1 s |
 
 ## Rejected options
 
