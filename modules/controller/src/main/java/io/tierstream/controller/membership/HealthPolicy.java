@@ -125,7 +125,8 @@ final class HealthPolicy {
             return new Health(weight, 0, rule.cause);
         }
         // Less load does not make threads punctual, so that weight follows the delay instead of falling until it ends.
-        return new Health(weight, rule.cause == Cause.LATE_THREADS ? weight * weight : MIN_OVERLOADED_WEIGHT, rule.cause);
+        return new Health(
+                weight, rule.cause == Cause.LATE_THREADS ? weight * weight : MIN_OVERLOADED_WEIGHT, rule.cause);
     }
 
     private static @Nullable Cause findFailure(

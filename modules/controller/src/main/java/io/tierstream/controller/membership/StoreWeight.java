@@ -61,7 +61,8 @@ final class StoreWeight {
         cause = present;
         double factor =
                 StrictMath.pow(Math.clamp(health.weight(), MIN_FACTOR, MAX_FACTOR), elapsedNanos / RESPONSE_NANOS);
-        weight = Math.max(weight * factor, Math.min(health.minWeight(), weight + (double) elapsedNanos / recoveryNanos));
+        weight =
+                Math.max(weight * factor, Math.min(health.minWeight(), weight + (double) elapsedNanos / recoveryNanos));
     }
 
     double getWeight() {
