@@ -162,7 +162,10 @@ final class QuorumWriter {
                 fullest = stream.getStatus();
             }
         }
-        if (fullest != null) {
+        if (fullest != null
+                && (space.capacityBytes() != fullest.capacityBytes()
+                        || space.freeBytes() != fullest.freeBytes()
+                        || space.reservedBytes() != maxReservedBytes)) { // Each append request calls this.
             space = new Space(fullest.capacityBytes(), fullest.freeBytes(), maxReservedBytes);
         }
         return space;
