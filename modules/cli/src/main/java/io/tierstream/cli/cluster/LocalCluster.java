@@ -47,7 +47,7 @@ public final class LocalCluster {
     private static final Duration PROBE_TIMEOUT = Duration.ofMillis(200);
 
     private final Path directory;
-    private final List<String> launchArguments;
+    private final boolean temporary;
     private final ManagedProcess objectStore;
     private final List<ManagedProcess> nodes = new CopyOnWriteArrayList<>();
     private volatile ClusterSpec spec;
@@ -55,15 +55,15 @@ public final class LocalCluster {
 
     /** Describes a cluster whose processes outlive this one. Creates {@code directory}, and starts nothing. */
     public LocalCluster(Path directory, ClusterSpec spec) throws IOException {
-        this(directory, spec, List.of());
+        this(directory, spec, false);
     }
 
-    /** Describes a cluster whose processes get {@code launchArguments} after their own. */
-    LocalCluster(Path directory, ClusterSpec spec, List<String> launchArguments) throws IOException {
+    /** Describes a cluster whose processes end with this one if it is {@code temporary}. */
+    LocalCluster(Path directory, ClusterSpec spec, boolean temporary) throws IOException {
         // The real path is the same for every spelling of the directory, and identifies the processes.
         this.directory = Files.createDirectories(directory).toRealPath();
         this.spec = spec;
-        this.launchArguments = launchArguments;
+        this.temporary = temporary;
         int port = spec.getObjectStorePort();
         objectStore = new ManagedProcess(
                 this.directory,
@@ -178,7 +178,7 @@ public final class LocalCluster {
         ManagedProcess node = getNode(nodeId);
         if (!destroyed && !node.isRunning()) {
             node.checkPortsAreFree();
-            node.launch(launchArguments);
+            node.launch(temporary);
         }
     }
 
@@ -266,7 +266,7 @@ public final class LocalCluster {
         try {
             writeConfiguration();
             for (ManagedProcess process : processes) {
-                process.launch(launchArguments);
+                process.launch(temporary);
             }
             waitUntilReady(processes);
         } catch (IOException | RuntimeException exception) {

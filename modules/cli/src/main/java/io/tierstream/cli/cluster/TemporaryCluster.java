@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -44,10 +43,8 @@ public final class TemporaryCluster implements AutoCloseable {
         Path objectStoreDirectory =
                 objectStoreParentDirectory == null ? null : createSubdirectory(objectStoreParentDirectory);
         ClusterSpec spec = ClusterSpec.createOnFreePorts(nodeCount, objectStoreDirectory, overrides);
-        List<String> launchArguments =
-                List.of("--parent-pid=" + ProcessHandle.current().pid());
         var temporary =
-                new TemporaryCluster(new LocalCluster(createSubdirectory(parentDirectory), spec, launchArguments));
+                new TemporaryCluster(new LocalCluster(createSubdirectory(parentDirectory), spec, true));
         Runtime.getRuntime().addShutdownHook(new Thread(temporary::close, "cluster-cleanup"));
         try {
             temporary.cluster.start();
