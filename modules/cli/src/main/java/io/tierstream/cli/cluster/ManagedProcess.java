@@ -163,8 +163,8 @@ public final class ManagedProcess {
             throw new IOException("system property %s is not set; run bin/tierstream".formatted(LAUNCHER_PROPERTY));
         }
         // Both wrappers, and the launcher, replace themselves with the next program, so the pid is that of the JVM.
-        List<String> command =
-                new ArrayList<>(List.of(!temporary && Files.isExecutable(SETSID) ? SETSID.toString() : "nohup", launcher));
+        List<String> command = new ArrayList<>(
+                List.of(!temporary && Files.isExecutable(SETSID) ? SETSID.toString() : "nohup", launcher));
         command.addAll(arguments);
         if (temporary) {
             command.add("--parent-pid=" + ProcessHandle.current().pid());

@@ -43,8 +43,7 @@ public final class TemporaryCluster implements AutoCloseable {
         Path objectStoreDirectory =
                 objectStoreParentDirectory == null ? null : createSubdirectory(objectStoreParentDirectory);
         ClusterSpec spec = ClusterSpec.createOnFreePorts(nodeCount, objectStoreDirectory, overrides);
-        var temporary =
-                new TemporaryCluster(new LocalCluster(createSubdirectory(parentDirectory), spec, true));
+        var temporary = new TemporaryCluster(new LocalCluster(createSubdirectory(parentDirectory), spec, true));
         Runtime.getRuntime().addShutdownHook(new Thread(temporary::close, "cluster-cleanup"));
         try {
             temporary.cluster.start();
