@@ -37,6 +37,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 - [A stale controller log never leads](stale-controller-log.md)
 - [Tiering the journals of a stopped cluster](tier-journals.md)
 - [Draining nodes and changing voters](membership.md)
+- [Rolling upgrades and feature levels](feature-levels.md)
 - [The controller with 200 nodes and 100,000 segments](controller-scale.md)
 - [The order of a scaling operation, and the policy](scaling-order.md)
 - [Following a rush](rush.md)
