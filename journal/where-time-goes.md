@@ -40,3 +40,8 @@ packing), the writers' loops 2.2, the readers 3.9 and the generator's collector 
 
 Separate machines mostly wait, so their coordination must change. A third of the median is the writer's own batch delay. The two stages that cross the network take three to four times a bare round trip,
 because a server sends nearly the 120 MB/s at which its tunnel saturates. Even the best generator had a p99 of 61 ms, so repeating the slowest machines' work would not reach 20 ms.
+
+## The question for separate machines, after the redesign
+
+The controller now loads as few containers as it needs, and writers batch by round-trip time. One machine has no network that saturates before a loop does.
+On the same 24 servers, does the load spread far enough, and which waits remain?
