@@ -59,3 +59,17 @@ What failed, each timed alternately with its parent in one process:
 - The variant that was loaded last ran up to 20% faster, whichever it was, so the figures above are the mean of both orders.
 
 Not built: omitting the decimal point and the length of numbers with a fixed format, estimated at 13 and 25 of 180 bytes.
+
+## Whole runs
+
+A quiet 32-core machine, one run each, before and after templates. The later commit also sends requests more often and uses more containers, which is probably why
+the sets that are never packed cost more CPU. The first dictionary reached a writer 0.5 s after the first append of a ramp.
+
+| Load | Append p99, ms | Server cores | Generator cores | Bytes on the wire |
+| --- | --- | --- | --- | --- |
+| Transit positions, 900,000/s | 26, then 13 | 7.5, then 7.9 | 9.6, then 7.1 | 607, then 546 |
+| Protocol buffers, 900,000/s | 21, then 15 | 7.1, then 8.8 | 5.5, then 6.0 | 508, then 539 |
+| Random values, 400,000/s | 21, then 14 | 5.7, then 8.3 | 3.2, then 5.0 | 5,390, then 5,463 |
+| `logs`, 600,000/s, with heavy CPU steal in both runs | 178, then 498 | 9.6, then 9.4 | 9.8, then 7.7 | 1,323, then 1,079 |
+
+The later `logs` run had twice the steal and acknowledged 576,000/s, so it does not show whether that set is faster.
