@@ -9,6 +9,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 - [Where the time goes at full size](where-time-goes.md)
 - [Roofline of one event](roofline.md)
 - [Ingest CPU](ingest-cpu.md)
+- [The slowest 1% of appends, and the first seconds](latency-tail.md)
 - [Adaptive against fixed batching](batching.md)
 - [Compression on the append path](compression.md)
 - [Packing each value once, at the writer](value-packing.md)
@@ -31,6 +32,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 
 - [Journal protocol](journal-protocol.md)
 - [Journal disk I/O](journal-disk-io.md)
+- [Commit latency](commit-latency.md)
 - [Lagging the third replica](lagging-replica.md)
 - [Full and hung disks](full-disks.md)
 - [Voters that return with an empty or old disk](voter-recovery.md)
