@@ -1,5 +1,7 @@
 package io.tierstream.simulation;
 
+import io.tierstream.protocol.codec.Varints;
+import io.netty.buffer.ByteBuf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
@@ -673,10 +675,13 @@ class JournalTieringTest {
     }
 
     /** Returns the position of the event's append time in {@code file}, or -1. */
+    /** Finds the time as a block's header has it, or as a compact entry has that of its first block. */
     private static int findAppendTime(SimulatedNode node, FileInfo file, Event event) {
-        return ByteBufUtil.indexOf(
-                Unpooled.copyLong(event.appendTimeMicros()),
-                Unpooled.wrappedBuffer(node.getDisk().getContent(file.name())));
+        ByteBuf content = Unpooled.wrappedBuffer(node.getDisk().getContent(file.name()));
+        ByteBuf compactTime = Unpooled.buffer();
+        Varints.writeSigned(event.appendTimeMicros(), compactTime);
+        int position = ByteBufUtil.indexOf(Unpooled.copyLong(event.appendTimeMicros()), content);
+        return position >= 0 ? position : ByteBufUtil.indexOf(compactTime, content);
     }
 
     /** Flips a bit in the stored append time of the event's block. */

@@ -112,6 +112,19 @@ public final class SegmentWriter {
                 hasFlag(FINGERPRINTED));
     }
 
+    /** Returns whether {@link #getSession} equals {@code session}, which has this writer's id. */
+    boolean hasSession(WriterSession session) {
+        return session.epoch() == getEpoch()
+                && session.callerSequences() == hasFlag(CALLER_SEQUENCES)
+                && session.windowSeconds() == (hasFlag(ANONYMOUS) ? getInt(WINDOW_SECONDS) : 0)
+                && session.fingerprinted() == hasFlag(FINGERPRINTED);
+    }
+
+    /** Returns whether the slot alone holds an entry, and the writer has nothing else. */
+    boolean hasOnlyInlineEntry() {
+        return hasFlag(INLINE_RANGE) && !hasFlag(FROZEN_ENTRIES | DIGEST);
+    }
+
     /** Returns the greatest sequence that the latest session has stored in this lineage, or -1. */
     public long getMaxStoredSequence() {
         long maxSequence = getOwnSequence();
@@ -273,7 +286,7 @@ public final class SegmentWriter {
         return this;
     }
 
-    private int getWriterNumber() {
+    int getWriterNumber() {
         return getInt(WRITER_NUMBER);
     }
 
@@ -446,11 +459,11 @@ public final class SegmentWriter {
         return Objects.requireNonNull(shard);
     }
 
-    private int getOwnStamp() {
+    int getOwnStamp() {
         return hasFlag(ANONYMOUS) ? getInt(STAMP) : 0;
     }
 
-    private long getOwnSequence() {
+    long getOwnSequence() {
         return WriterSlots.getLong(slots, slotIndex + LAST_SEQUENCE);
     }
 
@@ -462,7 +475,7 @@ public final class SegmentWriter {
         return getLastAppendMillis() + 1000L * getWindowSeconds();
     }
 
-    private long getLastAppendMillis() {
+    long getLastAppendMillis() {
         return registry.toMillis(getInt(LAST_APPEND_SECONDS));
     }
 

@@ -1,5 +1,7 @@
 package io.tierstream.store.state;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -38,7 +40,14 @@ final class WriterEntryPacker {
     private static final int DIGEST_MARKER = -1;
 
     private final Object2IntMap<WriterSession> sessionIndexes = new Object2IntLinkedOpenHashMap<>();
+    private final Int2ObjectMap<NumberedSession> sessionsByWriterNumber = new Int2ObjectOpenHashMap<>();
     private final ByteBuf output = Unpooled.buffer();
+    private final byte[] slotStart = new byte[WriterSlots.MAX_BOUNDS_BYTES];
+    private final byte[] slotEnd = new byte[WriterSlots.MAX_BOUNDS_BYTES];
+    private byte[] segmentStart = {};
+    private int entryCount;
+
+    private record NumberedSession(WriterSession session, int index) {}
 
     /** Returns the size of an entry without its keys and digest, if no other entry of its page has {@code session}. */
     static int estimateEntryBytes(WriterSession session) {
@@ -59,29 +68,49 @@ final class WriterEntryPacker {
         return List.copyOf(sessionIndexes.keySet());
     }
 
-    Bytes packEntries(Bytes segmentStart, List<WriterEntry> entries) {
+    /** Returns the number of entries that were packed so far. */
+    int getEntryCount() {
+        return entryCount;
+    }
+
+    /** Precedes the entries of a segment whose range starts at {@code start}. */
+    void startSegment(Bytes start) {
+        segmentStart = start.getArray();
         output.clear();
-        for (WriterEntry entry : entries) {
-            int sessionIndex = sessionIndexes.getOrDefault(entry.session(), sessionIndexes.size());
-            if (sessionIndex == sessionIndexes.size()) {
-                sessionIndexes.put(entry.session(), sessionIndex);
-            }
-            Varints.writeUnsigned(sessionIndex, output);
-            writeKey(entry.range().start(), segmentStart);
-            writeKey(entry.range().end(), entry.range().start());
-            Varints.writeSigned(entry.lastSequence(), output);
-            EventDigest digest = entry.digest();
-            if (digest != null) {
-                Varints.writeSigned(DIGEST_MARKER, output);
-                Varints.writeSigned(digest.sequence(), output);
-                Varints.writeSigned(digest.checksum(), output);
-            }
-            Varints.writeSigned(entry.idleMillis(), output);
-            if (entry.session().isAnonymous()) {
-                Varints.writeUnsigned(entry.stamp(), output);
-            }
-        }
+    }
+
+    /** Returns the entries since {@link #startSegment}. */
+    Bytes finishSegment() {
         return Bytes.wrap(ByteBufUtil.getBytes(output));
+    }
+
+    void addEntry(WriterEntry entry) {
+        Varints.writeUnsigned(getSessionIndex(entry.session()), output);
+        byte[] start = entry.range().start().getArray();
+        Bytes end = entry.range().end();
+        writeKey(start, start.length, segmentStart, segmentStart.length);
+        if (end == null) {
+            Varints.writeUnsigned(0, output);
+        } else {
+            writeKey(end.getArray(), end.getLength(), start, start.length);
+        }
+        writeProgress(entry.session(), entry.lastSequence(), entry.digest(), entry.idleMillis(), entry.stamp());
+    }
+
+    /** Like {@link #addEntry}, for a writer's only entry, whose range is in its slot. Only a new session causes an allocation. */
+    void addSlotEntry(SegmentWriter writer, byte[] slots, int slotIndex, long nowMillis) {
+        NumberedSession known = sessionsByWriterNumber.get(writer.getWriterNumber());
+        if (known == null || !writer.hasSession(known.session)) {
+            WriterSession session = writer.getSession();
+            known = new NumberedSession(session, getSessionIndex(session));
+            sessionsByWriterNumber.put(writer.getWriterNumber(), known);
+        }
+        Varints.writeUnsigned(known.index, output);
+        int startLength = WriterSlots.copyStart(slots, slotIndex, slotStart);
+        writeKey(slotStart, startLength, segmentStart, segmentStart.length);
+        writeKey(slotEnd, WriterSlots.copyEnd(slots, slotIndex, slotEnd), slotStart, startLength);
+        long idleMillis = Math.max(0, nowMillis - writer.getLastAppendMillis());
+        writeProgress(known.session, writer.getOwnSequence(), null, idleMillis, writer.getOwnStamp());
     }
 
     static List<WriterEntry> unpackEntries(Bytes segmentStart, Bytes packed, List<WriterSession> sessions) {
@@ -104,20 +133,41 @@ final class WriterEntryPacker {
         return entries;
     }
 
-    private void writeKey(@Nullable Bytes key, Bytes precedingKey) {
-        if (key == null) {
-            Varints.writeUnsigned(0, output);
-            return;
+    private int getSessionIndex(WriterSession session) {
+        int index = sessionIndexes.getOrDefault(session, sessionIndexes.size());
+        sessionIndexes.putIfAbsent(session, index);
+        return index;
+    }
+
+    private void writeProgress(
+            WriterSession session, long lastSequence, @Nullable EventDigest digest, long idleMillis, int stamp) {
+        Varints.writeSigned(lastSequence, output);
+        if (digest != null) {
+            Varints.writeSigned(DIGEST_MARKER, output);
+            Varints.writeSigned(digest.sequence(), output);
+            Varints.writeSigned(digest.checksum(), output);
         }
-        int sharedLength = countSharedBytes(key, precedingKey);
+        Varints.writeSigned(idleMillis, output);
+        if (session.isAnonymous()) {
+            Varints.writeUnsigned(stamp, output);
+        }
+        entryCount++;
+    }
+
+    private void writeKey(byte[] key, int length, byte[] precedingKey, int precedingLength) {
+        int sharedLength = countSharedBytes(key, length, precedingKey, precedingLength);
         Varints.writeUnsigned(1L + sharedLength, output);
-        Varints.writeUnsigned(key.getLength() - sharedLength, output);
-        output.writeBytes(key.getArray(), sharedLength, key.getLength() - sharedLength);
+        Varints.writeUnsigned(length - sharedLength, output);
+        output.writeBytes(key, sharedLength, length - sharedLength);
     }
 
     private static int countSharedBytes(Bytes key, Bytes precedingKey) {
-        int mismatchIndex = Arrays.mismatch(key.getArray(), precedingKey.getArray());
-        return mismatchIndex < 0 ? key.getLength() : mismatchIndex;
+        return countSharedBytes(key.getArray(), key.getLength(), precedingKey.getArray(), precedingKey.getLength());
+    }
+
+    private static int countSharedBytes(byte[] key, int length, byte[] precedingKey, int precedingLength) {
+        int mismatchIndex = Arrays.mismatch(key, 0, length, precedingKey, 0, precedingLength);
+        return mismatchIndex < 0 ? length : mismatchIndex;
     }
 
     private static @Nullable Bytes readKey(ByteBuf input, Bytes precedingKey) {

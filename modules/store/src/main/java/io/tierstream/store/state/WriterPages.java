@@ -39,15 +39,18 @@ public final class WriterPages {
                 segments.addAll(streams.next().getUnfinishedSegments());
                 continue;
             }
-            WriterTable.Page shard = segment.getWriters().collectShard(nextHash, nowNanos);
-            if (state.isUnfinished(segment) && (!shard.entries().isEmpty() || segment.getExpiryHorizon() > 0)) {
-                parts.add(new SavedWriterEntries(
-                        segment.getId(),
-                        segment.getExpiryHorizon(),
-                        packer.packEntries(segment.getRange().start(), shard.entries())));
+            WriterShard shard = segment.getWriters().expireShard(nextHash, nowNanos);
+            int previousCount = packer.getEntryCount();
+            if (state.isUnfinished(segment)) {
+                packer.startSegment(segment.getRange().start());
+                shard.packEntries(packer, nowNanos);
+                if (packer.getEntryCount() > previousCount || segment.getExpiryHorizon() > 0) {
+                    parts.add(
+                            new SavedWriterEntries(segment.getId(), segment.getExpiryHorizon(), packer.finishSegment()));
+                }
             }
-            itemCount += shard.entries().size();
-            nextHash = shard.endHash() % WriterTable.END_HASH;
+            itemCount += packer.getEntryCount() - previousCount;
+            nextHash = shard.getEndHash() % WriterTable.END_HASH;
             if (nextHash == 0) {
                 segments.removeFirst();
             }

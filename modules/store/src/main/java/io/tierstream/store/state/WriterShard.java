@@ -1,5 +1,6 @@
 package io.tierstream.store.state;
 
+import java.util.function.Consumer;
 import static io.tierstream.store.state.WriterSlots.NO_SLOTS;
 import static io.tierstream.store.state.WriterSlots.SLOT_BYTES;
 import static io.tierstream.store.state.WriterSlots.WRITER_NUMBER;
@@ -160,11 +161,25 @@ final class WriterShard {
     List<WriterEntry> listEntries(long nowNanos) {
         List<WriterEntry> entries = new ArrayList<>(size);
         long nowMillis = WriterTable.toMillis(nowNanos);
+        forEachSlot(slotIndex -> visitEntries(moveCursor(slotIndex), nowMillis, entries::add));
+        return entries;
+    }
+
+    /** Adds the entries of {@link #listEntries} to {@code packer}. */
+    void packEntries(WriterEntryPacker packer, long nowNanos) {
+        long nowMillis = WriterTable.toMillis(nowNanos);
         forEachSlot(slotIndex -> {
             SegmentWriter writer = moveCursor(slotIndex);
-            writer.listEntries().forEach(entry -> entries.add(entry.toWriterEntry(nowMillis, writer.getDigest())));
+            if (writer.hasOnlyInlineEntry()) {
+                packer.addSlotEntry(writer, slots, slotIndex, nowMillis);
+            } else {
+                visitEntries(writer, nowMillis, packer::addEntry);
+            }
         });
-        return entries;
+    }
+
+    private static void visitEntries(SegmentWriter writer, long nowMillis, Consumer<WriterEntry> visitor) {
+        writer.listEntries().forEach(entry -> visitor.accept(entry.toWriterEntry(nowMillis, writer.getDigest())));
     }
 
     long getExpiryMillis() {

@@ -87,14 +87,26 @@ final class WriterSlots {
     }
 
     static KeyRange readRange(byte[] slots, int slotIndex) {
+        byte[] bound = new byte[MAX_BOUNDS_BYTES];
+        Bytes start = Bytes.copyOf(bound, copyStart(slots, slotIndex, bound));
+        return new KeyRange(start, Bytes.copyOf(bound, copyEnd(slots, slotIndex, bound)));
+    }
+
+    /** Copies the start of the range of the slot at {@code slotIndex} to {@code destination}, and returns its length. */
+    static int copyStart(byte[] slots, int slotIndex, byte[] destination) {
+        int length = slots[slotIndex + SHARED_LENGTH] + slots[slotIndex + START_SUFFIX_LENGTH];
+        System.arraycopy(slots, slotIndex + BOUNDS, destination, 0, length);
+        return length;
+    }
+
+    /** Like {@link #copyStart}, for the end. */
+    static int copyEnd(byte[] slots, int slotIndex, byte[] destination) {
         int sharedLength = slots[slotIndex + SHARED_LENGTH];
-        int endSuffixLength = slots[slotIndex + END_SUFFIX_LENGTH];
-        int startIndex = slotIndex + BOUNDS;
-        int endSuffixIndex = startIndex + sharedLength + slots[slotIndex + START_SUFFIX_LENGTH];
-        byte[] end = new byte[sharedLength + endSuffixLength];
-        System.arraycopy(slots, startIndex, end, 0, sharedLength);
-        System.arraycopy(slots, endSuffixIndex, end, sharedLength, endSuffixLength);
-        return new KeyRange(Bytes.wrap(Arrays.copyOfRange(slots, startIndex, endSuffixIndex)), Bytes.wrap(end));
+        int suffixLength = slots[slotIndex + END_SUFFIX_LENGTH];
+        int suffixIndex = slotIndex + BOUNDS + sharedLength + slots[slotIndex + START_SUFFIX_LENGTH];
+        System.arraycopy(slots, slotIndex + BOUNDS, destination, 0, sharedLength);
+        System.arraycopy(slots, suffixIndex, destination, sharedLength, suffixLength);
+        return sharedLength + suffixLength;
     }
 
     /** Tests the first {@code length} bytes of {@code key} against the range of the slot at {@code slotIndex}. */

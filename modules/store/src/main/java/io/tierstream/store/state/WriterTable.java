@@ -93,11 +93,11 @@ public final class WriterTable {
         }
     }
 
-    /** Removes the expired entries of the shard that has {@code hash}, and returns its others. */
-    Page collectShard(long hash, long nowNanos) {
+    /** Removes the expired entries of the shard that has {@code hash}, and returns it. */
+    WriterShard expireShard(long hash, long nowNanos) {
         WriterShard shard = root.findShard((int) hash);
         shard.expireEntries(nowNanos);
-        return new Page(shard.listEntries(nowNanos), shard.getEndHash());
+        return shard;
     }
 
     /** Returns about {@code maxBytes} of the unexpired entries from {@code firstHash} on. Another owner can continue. */
@@ -106,9 +106,10 @@ public final class WriterTable {
         long byteCount = 0;
         long nextHash = firstHash;
         while (nextHash < END_HASH) {
-            Page shard = collectShard(nextHash, nowNanos);
-            shard.entries.sort(Comparator.comparingLong(WriterTable::computeHash));
-            for (WriterEntry entry : shard.entries) {
+            WriterShard shard = expireShard(nextHash, nowNanos);
+            List<WriterEntry> shardEntries = shard.listEntries(nowNanos);
+            shardEntries.sort(Comparator.comparingLong(WriterTable::computeHash));
+            for (WriterEntry entry : shardEntries) {
                 long hash = computeHash(entry);
                 if (hash >= nextHash && byteCount >= maxBytes) {
                     return new Page(entries, hash);
@@ -118,7 +119,7 @@ public final class WriterTable {
                     nextHash = hash + 1;
                 }
             }
-            nextHash = shard.endHash;
+            nextHash = shard.getEndHash();
         }
         return new Page(entries, END_HASH);
     }

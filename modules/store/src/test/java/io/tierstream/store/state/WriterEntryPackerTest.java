@@ -24,8 +24,8 @@ class WriterEntryPackerTest {
                 new WriterEntry(SECOND, KeyRange.ofKey(Bytes.ofUtf8("region-1/truck-1000")), 7, 1),
                 new WriterEntry(SECOND, new KeyRange(Bytes.ofUtf8("region-2"), Bytes.ofUtf8("s")), 8, 2));
 
-        Bytes low = packer.packEntries(Bytes.EMPTY, lowEntries);
-        Bytes high = packer.packEntries(start, highEntries);
+        Bytes low = packEntries(packer, Bytes.EMPTY, lowEntries);
+        Bytes high = packEntries(packer, start, highEntries);
 
         assertThat(packer.getSessions()).containsExactly(SECOND, FIRST);
         assertThat(WriterEntryPacker.unpackEntries(Bytes.EMPTY, low, packer.getSessions()))
@@ -39,8 +39,14 @@ class WriterEntryPackerTest {
         String prefix = "p".repeat(1000);
         var entry = new WriterEntry(FIRST, KeyRange.ofKey(Bytes.ofUtf8(prefix + "b")), 1, 1);
 
-        assertThat(packer.packEntries(Bytes.ofUtf8(prefix + "a"), List.of(entry))
+        assertThat(packEntries(packer, Bytes.ofUtf8(prefix + "a"), List.of(entry))
                         .getLength())
                 .isLessThan(16);
+    }
+
+    private static Bytes packEntries(WriterEntryPacker packer, Bytes segmentStart, List<WriterEntry> entries) {
+        packer.startSegment(segmentStart);
+        entries.forEach(packer::addEntry);
+        return packer.finishSegment();
     }
 }
