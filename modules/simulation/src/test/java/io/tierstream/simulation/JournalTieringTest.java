@@ -1,9 +1,8 @@
 package io.tierstream.simulation;
 
-import io.tierstream.protocol.codec.Varints;
-import io.netty.buffer.ByteBuf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierstream.client.Event;
@@ -11,6 +10,7 @@ import io.tierstream.client.RestoreResult;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
+import io.tierstream.protocol.codec.Varints;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.log.TieringResult;
 import io.tierstream.protocol.log.TieringResult.Outcome;

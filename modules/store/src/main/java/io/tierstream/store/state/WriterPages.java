@@ -45,8 +45,8 @@ public final class WriterPages {
                 packer.startSegment(segment.getRange().start());
                 shard.packEntries(packer, nowNanos);
                 if (packer.getEntryCount() > previousCount || segment.getExpiryHorizon() > 0) {
-                    parts.add(
-                            new SavedWriterEntries(segment.getId(), segment.getExpiryHorizon(), packer.finishSegment()));
+                    parts.add(new SavedWriterEntries(
+                            segment.getId(), segment.getExpiryHorizon(), packer.finishSegment()));
                 }
             }
             itemCount += packer.getEntryCount() - previousCount;

@@ -1,6 +1,5 @@
 package io.tierstream.store.state;
 
-import java.util.function.Consumer;
 import static io.tierstream.store.state.WriterSlots.NO_SLOTS;
 import static io.tierstream.store.state.WriterSlots.SLOT_BYTES;
 import static io.tierstream.store.state.WriterSlots.WRITER_NUMBER;
@@ -13,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
