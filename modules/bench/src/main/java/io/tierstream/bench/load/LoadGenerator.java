@@ -70,6 +70,7 @@ public final class LoadGenerator implements AppendCallback {
         int eventCount;
 
         /** Keeps the compiler from removing the prefetching loads. */
+        @SuppressWarnings("UnusedVariable")
         int loadedSum;
     }
 

@@ -54,6 +54,9 @@ final class LoadRun implements AutoCloseable {
     /** Above this, a tail consumer has a reader for each region, since one reader runs on one thread. */
     private static final int MAX_SINGLE_READER_RATE = 800_000;
 
+    private static final int EVENTS_PER_SECOND_PER_WRITER_THREAD = 100_000;
+    private static final int MIN_WRITER_THREAD_COUNT = 2;
+
     /** Key groups differ in size, and several for each shard even that out. */
     private static final int MIN_GROUPS_PER_SHARD = 3;
 
@@ -101,9 +104,13 @@ final class LoadRun implements AutoCloseable {
         ClientOptions clientOptions = cluster.getClientOptions()
                 .withRequestTimeout(REQUEST_TIMEOUT)
                 .withThreadCount(Measurement.getMaxThreadCount());
-        // Without batching, each event costs the client two socket calls.
-        int writerThreadCount =
-                clientOptions.threadCount() * (settings.maxBatchDelay().isZero() ? 3 : 2) / 2;
+        // Without batching, each event costs the client two socket calls. With it, a thread costs more in wake-ups than in events.
+        int writerThreadCount = settings.maxBatchDelay().isZero()
+                ? clientOptions.threadCount() * 3 / 2
+                : Math.clamp(
+                        Math.ceilDiv(options.rate() / shard.count(), EVENTS_PER_SECOND_PER_WRITER_THREAD),
+                        Math.min(MIN_WRITER_THREAD_COUNT, clientOptions.threadCount()),
+                        clientOptions.threadCount());
         writerClient = TierstreamClient.connect(
                 cluster.getEndpoints(),
                 clientOptions.withThreadCount(writerThreadCount).withMaxBatchDelay(settings.maxBatchDelay()));

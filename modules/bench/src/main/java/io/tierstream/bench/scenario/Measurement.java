@@ -38,7 +38,7 @@ public final class Measurement {
     private static final int RANDOM_EVENTS_PER_SECOND_PER_THREAD = 400_000;
 
     /** A client compresses on the appending thread, which needs spare capacity to catch up after a delay. */
-    private static final int JSON_EVENTS_PER_SECOND_PER_THREAD = 75_000;
+    private static final int JSON_EVENTS_PER_SECOND_PER_THREAD = 100_000;
 
     private static final int LISTED_OUTLIER_COUNT = 8;
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
@@ -87,7 +87,7 @@ public final class Measurement {
         int ratePerThread = format == PayloadFormat.RANDOM
                 ? RANDOM_EVENTS_PER_SECOND_PER_THREAD
                 : JSON_EVENTS_PER_SECOND_PER_THREAD;
-        return Math.clamp(Math.ceilDiv(rate, ratePerThread), 1, 2 * getMaxThreadCount());
+        return Math.clamp(Math.ceilDiv(rate, ratePerThread), 1, Math.max(2, 3 * getMaxThreadCount() / 2));
     }
 
     static int getMaxThreadCount() {

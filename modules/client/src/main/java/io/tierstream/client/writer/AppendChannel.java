@@ -427,12 +427,14 @@ final class AppendChannel implements OwnerConnection.Listener {
         progressNanos = loop.getNanos();
         requestLost = false;
         pacer.recordResult(result.requestIntervalMicros());
+        double acceptedFraction =
+                1 - (double) result.refusals().size() / Math.max(result.batchCount() - sentBatches.getFirstNumber(), 1);
         sentBatches.prefetchQueues(prefetcher, result.batchCount());
         while (!sentRequests.isEmpty() && sentRequests.element().endNumber() <= result.batchCount()) {
             SentRequest request = sentRequests.remove();
             window.recordResult(
                     request.byteCount(),
-                    !result.refusals().isEmpty(),
+                    acceptedFraction,
                     progressNanos - request.sentNanos(),
                     result.times(),
                     progressNanos);

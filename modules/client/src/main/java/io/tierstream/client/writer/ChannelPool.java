@@ -17,12 +17,14 @@ final class ChannelPool {
     private final ClusterClient cluster;
     private final RequestPacer pacer;
     private final RequestTimer timer;
+    private final RecentDictionaries recentDictionaries;
     private final Map<Integer, AppendChannel> channels = new TreeMap<>();
     private final BitSet usedHandles = new BitSet();
     private final IntObjectMap<StreamWriter> writersByHandle = new IntObjectHashMap<>(2);
     private final Map<Long, Long> throttleEndNanosByStreamId = new HashMap<>(0);
 
-    ChannelPool(ClusterClient cluster, long maxBatchDelayNanos, RequestTimer timer) {
+    ChannelPool(ClusterClient cluster, long maxBatchDelayNanos, RequestTimer timer, RecentDictionaries recentDictionaries) {
+        this.recentDictionaries = recentDictionaries;
         this.timer = timer;
         this.cluster = cluster;
         this.pacer = new RequestPacer(cluster.getLoop(), maxBatchDelayNanos);
@@ -60,7 +62,7 @@ final class ChannelPool {
     private void acceptOffer(DictionaryOffered offer) {
         StreamWriter writer = writersByHandle.get(offer.writerHandle());
         if (writer != null) {
-            writer.getPacker().acceptOffer(offer);
+            writer.getPacker().acceptOffer(offer, recentDictionaries);
         }
     }
 

@@ -2,13 +2,13 @@ package io.tierstream.client.writer;
 
 import io.tierstream.protocol.model.AppendTimes;
 import io.tierstream.protocol.runtime.BatchPolicy;
+import java.util.concurrent.TimeUnit;
 
 /** The bytes that one channel has in flight, and their limit, which {@link BatchPolicy} derives from its recent results. */
 final class SendWindow {
     private long inFlightBytes;
     private long deliveredBytes;
     private long deliveryNanos;
-    private long minRoundTripNanos = Long.MAX_VALUE;
     private long horizonNanos = BatchPolicy.computeHorizonNanos(0);
 
     SendWindow(long nowNanos) {
@@ -27,15 +27,15 @@ final class SendWindow {
         inFlightBytes += byteCount;
     }
 
-    /** Counts the result of a request. A refused one has delivered nothing. */
-    void recordResult(int byteCount, boolean refused, long roundTripNanos, AppendTimes times, long nowNanos) {
+    /** Counts the result of a request, of whose batches the container has accepted {@code acceptedFraction}. */
+    void recordResult(int byteCount, double acceptedFraction, long roundTripNanos, AppendTimes times, long nowNanos) {
         inFlightBytes -= byteCount;
-        minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
-        long commitNanos = 1000L * times.replicaMicros() + 1000L * times.syncMicros();
-        horizonNanos = BatchPolicy.computeHorizonNanos(minRoundTripNanos + commitNanos);
+        // Only the wait at the container shows its saturation. A busy client that reads its results late needs a larger window.
+        long waitNanos = Math.min(TimeUnit.MICROSECONDS.toNanos(times.containerMicros()), roundTripNanos);
+        horizonNanos = BatchPolicy.computeHorizonNanos(roundTripNanos - waitNanos);
         // One result can cover the whole window, and would renew it however late it came.
         double timeliness = (double) horizonNanos / Math.max(horizonNanos, roundTripNanos);
-        long timelyBytes = refused ? 0 : (long) (byteCount * timeliness * timeliness);
+        long timelyBytes = (long) (byteCount * acceptedFraction * timeliness * timeliness);
         deliveredBytes = Math.min(decayDeliveredBytes(nowNanos) + timelyBytes, BatchPolicy.MAX_WINDOW_BYTES);
         deliveryNanos = nowNanos;
     }
@@ -44,7 +44,6 @@ final class SendWindow {
     void reset() {
         inFlightBytes = 0;
         deliveredBytes = 0;
-        minRoundTripNanos = Long.MAX_VALUE;
     }
 
     private int computeWindowBytes(long nowNanos) {

@@ -41,14 +41,11 @@ final class ValuePacker {
     }
 
     /** Takes the newest offer, so that all writers of a stream converge on one dictionary. Called on the loop. */
-    void acceptOffer(DictionaryOffered offer) {
+    void acceptOffer(DictionaryOffered offer, RecentDictionaries recentDictionaries) {
         // A late offer can be meant for the previous user of the handle.
         if (offer.streamId() == streamId && offer.timeMicros() > dictionaryTimeMicros) {
             dictionaryTimeMicros = offer.timeMicros();
-            if (!Objects.equals(
-                    offer.dictionary(), dictionary)) { // Another instance would end the slab, and be sent again.
-                dictionary = offer.dictionary();
-            }
+            dictionary = recentDictionaries.internDictionary(offer.dictionary());
         }
     }
 }

@@ -30,6 +30,7 @@ public final class WriterFactory {
     private final ChannelPool sharedChannels;
     private final EventRouter router = new EventRouter();
     private final SlabPool slabPool = new SlabPool();
+    private final RecentDictionaries recentDictionaries = new RecentDictionaries();
     private @Nullable CachedLayout lastLayout;
 
     /** Lets many writers of one stream share one map until they learn of successors. */
@@ -41,7 +42,7 @@ public final class WriterFactory {
         this.maxBatchDelayNanos = maxBatchDelay.toNanos();
         this.layoutRequests = new LayoutRequests(cluster);
         this.timer = new RequestTimer(cluster.getLoop());
-        this.sharedChannels = new ChannelPool(cluster, maxBatchDelayNanos, timer);
+        this.sharedChannels = new ChannelPool(cluster, maxBatchDelayNanos, timer, recentDictionaries);
     }
 
     public void setAppendObserver(AppendObserver observer) {
@@ -95,7 +96,7 @@ public final class WriterFactory {
     private CompletableFuture<StreamWriter> createWriter(Layout layout, WriterOptions options, int windowSeconds) {
         return createSession(options, windowSeconds).thenApply(session -> {
             ChannelPool channels = options.dedicatedConnections()
-                    ? new ChannelPool(cluster, maxBatchDelayNanos, timer)
+                    ? new ChannelPool(cluster, maxBatchDelayNanos, timer, recentDictionaries)
                     : sharedChannels;
             return new StreamWriter(
                     cluster, channels, router, slabPool, layout.stream(), getSegmentMap(layout), session, options);

@@ -25,6 +25,7 @@ import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.message.ReadMessage.FetchSlice;
 import io.tierstream.protocol.message.ReadMessage.SliceData;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.AppendTimes;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
@@ -86,6 +87,7 @@ public final class FakeCluster {
     public final List<Bytes> dictionaries = new ArrayList<>();
 
     public int packedEventCount;
+    public AppendTimes resultTimes = AppendTimes.ZERO;
 
     public boolean hasQuorum = true;
     public boolean refusalsNameSuccessors = true;

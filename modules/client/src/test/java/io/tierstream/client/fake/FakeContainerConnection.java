@@ -209,7 +209,7 @@ final class FakeContainerConnection implements ConnectionHandler {
                     List.copyOf(refusals),
                     List.copyOf(duplicates),
                     cluster.requestIntervalMicros,
-                    AppendTimes.ZERO));
+                    cluster.resultTimes));
             reportedBatchCount = batchCount;
             refusals.clear();
             duplicates.clear();

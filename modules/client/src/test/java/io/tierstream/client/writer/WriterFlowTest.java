@@ -7,6 +7,7 @@ import io.tierstream.client.fake.ClientFixture;
 import io.tierstream.client.fake.FakeCluster;
 import io.tierstream.client.fake.FakeSegment;
 import io.tierstream.client.fake.RecordingWriter;
+import io.tierstream.protocol.model.AppendTimes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
 import java.time.Duration;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Batching, refusals and failover of a writer, in virtual time. */
 class WriterFlowTest {
@@ -86,7 +89,7 @@ class WriterFlowTest {
         cluster.createStream("b", "c", "d", "e", "f");
         fixture.awaitResult(fixture.client.fetchView(ClientFixture.TIMEOUT));
         RecordingWriter writer = openConnectedWriter();
-        cluster.requestIntervalMicros = 2000;
+        cluster.requestIntervalMicros = 1414; // Three containers with twice the events each would ask for 2 ms.
 
         for (int count = 0; count < 1000; count++) {
             if (count == 200) {
@@ -195,6 +198,7 @@ class WriterFlowTest {
         assertThat(cluster.appendRequestSizes.subList(0, 4)).allMatch(size -> size <= 32 << 10);
         assertThat(cluster.appendRequestSizes).anyMatch(size -> size > 1_000_000);
 
+        cluster.resultTimes = new AppendTimes(0, 50_000, 0, 0, 0);
         appendKilobytes(writer, "a", 12_000);
         while (!writer.isFullyAcknowledged()) {
             delayResults(50);
@@ -205,14 +209,16 @@ class WriterFlowTest {
                 .allMatch(size -> size <= 32 << 10);
     }
 
-    @Test
-    void drainsABacklogInGrowingRequestsWhileTheContainerMakesThemWaitBriefly() {
+    @ParameterizedTest
+    @CsvSource({"10, 10", "100, 1"})
+    void drainsABacklogInGrowingRequestsUnlessTheyWaitLongAtTheContainer(int roundTripMillis, int waitMillis) {
         cluster.createStream();
+        cluster.resultTimes = new AppendTimes(0, 1000 * waitMillis, 0, 0, 0);
         RecordingWriter writer = openConnectedWriter();
         appendKilobytes(writer, "a", 20_000);
 
         for (int count = 0; count < 30; count++) {
-            delayResults(10);
+            delayResults(roundTripMillis);
         }
 
         assertThat(writer.isFullyAcknowledged()).isTrue();

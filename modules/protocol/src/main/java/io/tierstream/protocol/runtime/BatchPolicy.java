@@ -80,11 +80,12 @@ public final class BatchPolicy {
      * @param containerCount the containers to which the client sends in a round
      */
     public static long computeRoundNanos(long requestNanos, double containerCount, long maxDelayNanos) {
-        return Math.min(
-                (long) (requestNanos * Math.max(containerCount / MAX_UNSCALED_CONTAINER_COUNT, 1)), maxDelayNanos);
+        double factor = Math.max(containerCount / MAX_UNSCALED_CONTAINER_COUNT, 1);
+        // The root undoes that of the event rate, which more containers divide.
+        return Math.min((long) (requestNanos * factor * Math.sqrt(factor)), maxDelayNanos);
     }
 
-    /** Returns the time whose deliveries a connection may have in flight, given its round trip without waiting. */
+    /** Returns the time whose deliveries a connection may have in flight, given its round trip without the wait at the container. */
     public static long computeHorizonNanos(long roundTripNanos) {
         return TOLERATED_WAIT_NANOS + 2 * roundTripNanos;
     }
