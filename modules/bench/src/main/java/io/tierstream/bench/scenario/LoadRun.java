@@ -104,7 +104,8 @@ final class LoadRun implements AutoCloseable {
         ClientOptions clientOptions = cluster.getClientOptions()
                 .withRequestTimeout(REQUEST_TIMEOUT)
                 .withThreadCount(Measurement.getMaxThreadCount());
-        // Without batching, each event costs the client two socket calls. With it, a thread costs more in wake-ups than in events.
+        // Without batching, each event costs the client two socket calls. With it, a thread costs more in wake-ups than
+        // in events.
         int writerThreadCount = settings.maxBatchDelay().isZero()
                 ? clientOptions.threadCount() * 3 / 2
                 : Math.clamp(

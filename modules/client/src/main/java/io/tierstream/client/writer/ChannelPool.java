@@ -23,7 +23,8 @@ final class ChannelPool {
     private final IntObjectMap<StreamWriter> writersByHandle = new IntObjectHashMap<>(2);
     private final Map<Long, Long> throttleEndNanosByStreamId = new HashMap<>(0);
 
-    ChannelPool(ClusterClient cluster, long maxBatchDelayNanos, RequestTimer timer, RecentDictionaries recentDictionaries) {
+    ChannelPool(
+            ClusterClient cluster, long maxBatchDelayNanos, RequestTimer timer, RecentDictionaries recentDictionaries) {
         this.recentDictionaries = recentDictionaries;
         this.timer = timer;
         this.cluster = cluster;

@@ -30,7 +30,8 @@ final class SendWindow {
     /** Counts the result of a request, of whose batches the container has accepted {@code acceptedFraction}. */
     void recordResult(int byteCount, double acceptedFraction, long roundTripNanos, AppendTimes times, long nowNanos) {
         inFlightBytes -= byteCount;
-        // Only the wait at the container shows its saturation. A busy client that reads its results late needs a larger window.
+        // Only the wait at the container shows its saturation. A busy client that reads its results late needs a larger
+        // window.
         long waitNanos = Math.min(TimeUnit.MICROSECONDS.toNanos(times.containerMicros()), roundTripNanos);
         horizonNanos = BatchPolicy.computeHorizonNanos(roundTripNanos - waitNanos);
         // One result can cover the whole window, and would renew it however late it came.

@@ -4,7 +4,6 @@ import io.tierstream.protocol.codec.AttemptBackoff;
 import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.message.AppendMessage.DictionaryOffered;
 import io.tierstream.protocol.model.Bytes;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
