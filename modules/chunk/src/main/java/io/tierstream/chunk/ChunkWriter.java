@@ -34,9 +34,8 @@ public final class ChunkWriter {
             estimatedBytes += input.getRecordBytes() + SLICE_METADATA_BYTES;
         }
         try (var output = new ChunkOutput(allocator, estimatedBytes);
-                var compressor = new PageCompressor();
-                var values = new EventValues(allocator)) {
-            var writer = new SliceWriter(objectKey, config, output, compressor, values);
+                var workspace = ChunkWorkspace.acquireWorkspace()) {
+            var writer = new SliceWriter(objectKey, config, output, workspace);
             output.reserveBytes(Integer.BYTES).writeInt(ChunkFormat.PARQUET_MAGIC);
             List<Slice> slices = inputs.stream().map(writer::writeSlice).toList();
             writer.getFooter().writeTo(output);

@@ -1,7 +1,6 @@
 package io.tierstream.chunk;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.codec.FlatBuffer;
 import io.tierstream.protocol.codec.PackedValue;
@@ -9,6 +8,7 @@ import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.template.Trace;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,6 @@ final class EventValues implements AutoCloseable {
 
     private final PackedValue.Decompressor decompressor = PackedValue.openDecompressor();
 
-    private final ByteBuf packedValues;
     private ByteBuf packedFlatView = Unpooled.EMPTY_BUFFER;
     private ByteBuffer packedView = ByteBuffer.allocate(0);
 
@@ -41,15 +40,12 @@ final class EventValues implements AutoCloseable {
     private int[] eventIndexes = {};
 
     private int rowCount;
+    private int usedCount;
     private int packedBytes;
 
     /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
     @SuppressWarnings("unused")
     private int prefetchedSum;
-
-    EventValues(ByteBufAllocator allocator) {
-        packedValues = allocator.directBuffer(0);
-    }
 
     /** The caller fills {@code rowOrder} with event indexes before it reads rows. */
     void startSlice(SliceInput input, int[] rowOrder) {
@@ -62,11 +58,11 @@ final class EventValues implements AutoCloseable {
         }
         eventIndexes = rowOrder;
         rowCount = input.getEventCount();
+        usedCount = Math.max(usedCount, rowCount);
         packedBytes = 0;
         if (packedView.capacity() < input.getPackedBlockBytes()) {
-            packedValues.clear().ensureWritable(input.getPackedBlockBytes()).writerIndex(packedValues.capacity());
-            packedFlatView = FlatBuffer.borrowView(packedValues);
-            packedView = packedValues.nioBuffer().slice();
+            packedView = ByteBuffer.allocateDirect(2 * Integer.highestOneBit(input.getPackedBlockBytes()));
+            packedFlatView = FlatBuffer.borrowView(Unpooled.wrappedBuffer(packedView));
         }
     }
 
@@ -94,6 +90,17 @@ final class EventValues implements AutoCloseable {
                         buffers[eventIndex].getDictionary(PackedValue.getSlot(packedFlatView, index));
             }
         }
+    }
+
+    /** Drops the references to the input's buffers. */
+    void forgetInput() {
+        Arrays.fill(buffers, 0, usedCount, null);
+        Arrays.fill(dictionaries, 0, usedCount, null);
+        usedCount = 0;
+    }
+
+    int getBufferBytes() {
+        return packedView.capacity();
     }
 
     int getRowCount() {
@@ -164,7 +171,6 @@ final class EventValues implements AutoCloseable {
     @Override
     public void close() {
         decompressor.close();
-        packedValues.release();
     }
 
     /**

@@ -25,10 +25,7 @@ final class ExtractedColumn {
         ABSENT,
         NULL,
         WRONG_TYPE,
-        INVALID_JSON;
-
-        private final ByteBuffer text =
-                ByteBuffer.wrap(name().toLowerCase(Locale.ROOT).getBytes(UTF_8));
+        INVALID_JSON
     }
 
     private static final Status[] STATUSES = Status.values();
@@ -100,7 +97,8 @@ final class ExtractedColumn {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int ordinal = statuses[rowIndex];
             if (idsByStatus[ordinal] == KeyDictionary.NULL_KEY_ID) {
-                idsByStatus[ordinal] = texts.internKey(STATUSES[ordinal].text, 0, STATUSES[ordinal].text.limit());
+                ByteBuffer text = UTF_8.encode(STATUSES[ordinal].name().toLowerCase(Locale.ROOT));
+                idsByStatus[ordinal] = texts.internKey(text, 0, text.limit());
             }
             ids[rowIndex] = idsByStatus[ordinal];
         }

@@ -6,8 +6,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.compression.RowCompressor;
 import io.tierstream.compression.Sequences;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Compresses pages with zstd where that saves space. It owns native memory until it is closed. Not thread-safe. */
@@ -38,7 +40,10 @@ final class PageCompressor implements AutoCloseable {
     private final ByteBuf matchless = Unpooled.buffer(0);
     private final ByteBuf sample = Unpooled.buffer(0);
     private final ByteBuf compressed = Unpooled.buffer(0);
-    private @Nullable ZstdCompressCtx context;
+
+    /** For short and for long inputs, since zstd allocates a context's memory again if it stays too large. */
+    private final @Nullable ZstdCompressCtx[] contexts = new ZstdCompressCtx[2];
+
     private @Nullable RowCompressor rowCompressor;
     private final TraceMatcher matcher = new TraceMatcher();
     private int pageCountSinceTrial = MAX_PAGES_PER_TRIAL;
@@ -68,6 +73,17 @@ final class PageCompressor implements AutoCloseable {
             this.level = level;
             this.minMatchBytes = minMatchBytes;
         }
+    }
+
+    /** Makes the following results independent of the earlier pages. */
+    void forgetTrial() {
+        pageCountSinceTrial = MAX_PAGES_PER_TRIAL;
+        preferredParser = Parser.ZSTD_LEVEL_1;
+    }
+
+    /** The row compressor holds the longest input and its output too. */
+    long estimateBufferBytes() {
+        return 4L * compressed.capacity();
     }
 
     /** Returns whether compressing a sample shows that {@code payload} is not worth compressing. */
@@ -139,9 +155,7 @@ final class PageCompressor implements AutoCloseable {
 
     @Override
     public void close() {
-        if (context != null) {
-            context.close();
-        }
+        Arrays.stream(contexts).filter(Objects::nonNull).forEach(ZstdCompressCtx::close);
         if (rowCompressor != null) {
             rowCompressor.close();
         }
@@ -163,9 +177,9 @@ final class PageCompressor implements AutoCloseable {
     }
 
     private ByteBuf compressWithZstd(ByteBuf input, Parser parser) {
-        if (context == null) {
-            context = new ZstdCompressCtx();
-        }
+        int contextIndex = input.writerIndex() < MIN_ROWS_PAGE_BYTES ? 0 : 1;
+        ZstdCompressCtx context = Objects.requireNonNullElseGet(contexts[contextIndex], ZstdCompressCtx::new);
+        contexts[contextIndex] = context;
         context.setLevel(parser.level).setMinMatch(parser.minMatchBytes);
         int inputLength = input.writerIndex();
         compressed.clear().ensureWritable((int) Zstd.compressBound(inputLength));

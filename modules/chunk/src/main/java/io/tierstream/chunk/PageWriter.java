@@ -3,8 +3,6 @@ package io.tierstream.chunk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -17,8 +15,10 @@ import org.apache.parquet.format.DictionaryPageHeader;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
-import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
+import shaded.parquet.org.apache.thrift.TException;
+import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
+import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /**
  * Writes the pages of one column chunk after another, and sums up their metadata. Data pages are of version 2, whose
@@ -32,6 +32,7 @@ final class PageWriter {
     private final ChunkOutput output;
     private final PageCompressor compressor;
     private final ByteBuf encodedHeader = Unpooled.buffer(64);
+    private @Nullable TCompactProtocol protocol;
     private final CRC32 crc = new CRC32();
 
     // The column chunk in progress.
@@ -150,11 +151,16 @@ final class PageWriter {
         addPageSizes(header, headerLength);
     }
 
+    /** Parquet's own method builds a protocol for each header. */
     private int encodeHeader(PageHeader header) {
         try {
-            Util.writePageHeader(header, new ByteBufOutputStream(encodedHeader.clear()));
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
+            if (protocol == null) {
+                protocol = new TCompactProtocol(new TIOStreamTransport(new ByteBufOutputStream(encodedHeader)));
+            }
+            encodedHeader.clear();
+            header.write(protocol);
+        } catch (TException exception) {
+            throw new IllegalStateException("cannot encode " + header, exception);
         }
         return encodedHeader.writerIndex();
     }

@@ -25,15 +25,14 @@ final class SliceWriter {
     private final ParquetSchema schema;
     private final ChunkFooter footer;
 
-    SliceWriter(
-            String objectKey, StreamConfig config, ChunkOutput output, PageCompressor compressor, EventValues values) {
+    SliceWriter(String objectKey, StreamConfig config, ChunkOutput output, ChunkWorkspace workspace) {
         this.objectKey = objectKey;
         this.config = config;
         this.output = output;
-        this.values = values;
-        rows = new SortedRows(values, compressor);
-        shredder = config.storage() == Storage.COLUMNS ? new SliceShredder(values, compressor) : null;
-        writer = new ColumnWriter(new PageWriter(output, compressor));
+        values = workspace.values();
+        rows = workspace.rows();
+        shredder = config.storage() == Storage.COLUMNS ? new SliceShredder(values, workspace.compressor()) : null;
+        writer = new ColumnWriter(new PageWriter(output, workspace.compressor()));
         schema = ParquetSchema.convertColumns(config.columns());
         footer = new ChunkFooter(schema.elements());
     }

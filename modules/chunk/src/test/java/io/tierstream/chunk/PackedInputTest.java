@@ -6,7 +6,6 @@ import com.github.luben.zstd.Zstd;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tierstream.compression.RowCompressor;
 import io.tierstream.compression.Sequences;
 import io.tierstream.protocol.codec.PackedValue;
@@ -64,7 +63,7 @@ class PackedInputTest {
         int length = expected.writerIndex();
         byte[] frame = new byte[(int) Zstd.compressBound(length)];
 
-        try (var values = new EventValues(UnpooledByteBufAllocator.DEFAULT);
+        try (var values = new EventValues();
                 var pageCompressor = new PageCompressor();
                 var compressor = new RowCompressor()) {
             new SortedRows(values, pageCompressor).loadSlice(packValues(fixture, dictionaries, index -> index / 7 % 2));

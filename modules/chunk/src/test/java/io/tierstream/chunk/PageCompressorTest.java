@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tierstream.protocol.model.Bytes;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -39,7 +38,7 @@ class PageCompressorTest {
     }
 
     private static ByteBuf compressPage(PageCompressor compressor, SliceFixture page) {
-        try (var values = new EventValues(UnpooledByteBufAllocator.DEFAULT)) {
+        try (var values = new EventValues()) {
             new SortedRows(values, compressor).loadSlice(page.createInput());
             int length = page.events().stream()
                     .mapToInt(event -> event.value().getLength())

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes standard zstd frames, with given {@link Sequences} or those of a {@link RowMatchFinder}, and the entropy coding of the zstd library.
- * It owns native memory until it is closed. Confined to the thread that created it.
+ * It owns native memory until it is closed. Not thread-safe.
  */
 @SuppressWarnings("restricted")
 public final class RowCompressor implements AutoCloseable {
@@ -32,7 +32,6 @@ public final class RowCompressor implements AutoCloseable {
     private static final ThreadLocal<BlockParser> PARSERS = ThreadLocal.withInitial(BlockParser::new);
     private static final long PRODUCER_ADDRESS = createProducerStub();
 
-    private final Arena arena = Arena.ofConfined();
     private final ZstdCompressCtx context = new ZstdCompressCtx()
             .setLevel(1)
             .setMinMatch(MatchScanner.MIN_MATCH_BYTES)
@@ -51,7 +50,7 @@ public final class RowCompressor implements AutoCloseable {
         int outputCapacity = (int) Zstd.compressBound(length);
         long requiredBytes = (long) length + outputCapacity;
         if (scratch.byteSize() < requiredBytes) {
-            scratch = arena.allocate(requiredBytes + requiredBytes / 4);
+            scratch = Arena.ofAuto().allocate(2 * Long.highestOneBit(requiredBytes));
         }
         MemorySegment.copy(input, 0, scratch, JAVA_BYTE, 0, length);
         PARSERS.get().startFrame(scratch.address(), length, blocks);
@@ -64,7 +63,6 @@ public final class RowCompressor implements AutoCloseable {
     @Override
     public void close() {
         context.close();
-        arena.close();
     }
 
     /** Returns the address of a {@code ZSTD_sequenceProducer_F} that ignores its state, dictionary, level and window. */

@@ -68,12 +68,13 @@ final class DecimalFormats {
                     magnitude, format, output, (format & NEGATIVE_ZERO) != 0 && number == 0 ? index + 1 : digitsIndex);
         }
         long digits = splitDigits((int) magnitude);
-        int digitCount =
-                Long.BYTES - (Long.numberOfTrailingZeros(digits | 1L << -Byte.SIZE * getMinDigitCount(format)) >>> 3);
-        Words.setWord(output, digitsIndex, (digits + ZEROS) >>> -Byte.SIZE * digitCount);
+        int digitCount = Long.BYTES
+                - (Long.numberOfTrailingZeros(digits | (1L << (Long.SIZE - Byte.SIZE * getMinDigitCount(format))))
+                        >>> 3);
+        Words.setWord(output, digitsIndex, (digits + ZEROS) >>> (Long.SIZE - Byte.SIZE * digitCount));
         int scale = getScale(getSeparators(format));
         int separatorIndex = digitsIndex + digitCount - scale;
-        long fraction = (digits + ZEROS) >>> -Byte.SIZE * scale;
+        long fraction = (digits + ZEROS) >>> (Long.SIZE - Byte.SIZE * scale);
         Words.setWord(output, separatorIndex, fraction << Byte.SIZE | ('-' + (getSeparators(format) >>> COUNT_BITS)));
         return separatorIndex + scale + Integer.signum(scale);
     }
