@@ -9,7 +9,6 @@ import io.tierstream.protocol.template.Words;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,7 @@ final class TraceMatcher {
     private final List<Sequences> blocks = new ArrayList<>();
 
     /** For each edge: the length of its constant, and then the page index of its last field in the block, or 0. */
-    private final Map<Templates, int[]> edgesByTemplates = new IdentityHashMap<>();
+    private final IdentityHashMap<Templates, int[]> edgesByTemplates = new IdentityHashMap<>();
 
     private @Nullable Templates templates;
     private int[] edges = {};

@@ -1,5 +1,6 @@
 package io.tierstream.iceberg;
 
+import java.util.HashSet;
 import io.tierstream.chunk.ChunkMetadata;
 import io.tierstream.client.admin.TieredCut;
 import io.tierstream.client.admin.TieredCut.UnsharedCut;
@@ -119,18 +120,19 @@ class ClusterSource {
     /**
      * Returns the changes since {@code progress}. The cut is resolved first, so that its events are in the chunks, and the
      * start last, so that it covers every slice that the containers have dropped. It lists the chunks if the logs do not
-     * continue at {@code progress}, or do not fit in {@code memory}, which must be empty.
+     * continue at {@code progress}, or do not fit in {@code memory}, which must be empty, or if {@code progress} is not {@code verified} to be of this history.
      */
     StreamChanges fetchChanges(
-            Layout layout, String clusterId, TableProgress progress, TableMemory.Reservation memory) {
+            Layout layout, String clusterId, TableProgress progress, boolean verified, TableMemory.Reservation memory) {
         StreamInfo stream = layout.stream();
         UnsharedCut cut = resolveCut(layout);
         Map<Integer, ChunkChanges> logs = fetchLogs(layout, progress.sequences(), memory);
-        boolean complete = !progress.clusterId().equals(clusterId) || !continuesAt(logs, progress.sequences());
+        boolean continuous = progress.clusterId().equals(clusterId) && continuesAt(logs, progress.sequences());
+        boolean complete = !continuous || !verified;
         Set<String> addedKeys = new ChunkKeySet(memory);
         if (complete) {
             // Whatever changes during the listing is in the logs that are read after it.
-            Map<Integer, Long> sequences = getEndSequences(logs);
+            Map<Integer, Long> sequences = continuous ? progress.sequences() : getEndSequences(logs);
             logs.clear();
             memory.releaseAllBytes();
             listChunkKeys(layout, addedKeys);
@@ -143,16 +145,18 @@ class ClusterSource {
             }
         }
         Map<String, Long> removedChunks = new HashMap<>();
+        Set<String> loggedKeys = new HashSet<>();
         logs.values().stream().flatMap(log -> log.changes().stream()).forEach(change -> {
             switch (change.kind()) {
-                case ADDED -> addedKeys.add(change.objectKey());
+                case ADDED -> {
+ addedKeys.add(change.objectKey());
+ loggedKeys.add(change.objectKey());
+}
                 case REMOVED -> removedChunks.put(change.objectKey(), change.appendTimeMicros());
                 case SELECTION_CHANGED -> {}
             }
         });
-        List<String> transientKeys =
-                removedChunks.keySet().stream().filter(addedKeys::contains).toList();
-        transientKeys.forEach(addedKeys::remove);
+        removedChunks.keySet().forEach(addedKeys::remove);
         List<Long> discardedIds = callContainer(
                         layout.homeContainerId(), new GetDiscardedSegments(stream.streamId()), SegmentIds.class)
                 .segmentIds();
@@ -165,7 +169,7 @@ class ClusterSource {
                 complete,
                 addedKeys,
                 removedChunks,
-                transientKeys,
+                continuous ? loggedKeys : null,
                 getEndSequences(logs),
                 fetchLogPositions(layout),
                 cut.laterTails());

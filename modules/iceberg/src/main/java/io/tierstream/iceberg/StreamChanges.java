@@ -1,5 +1,6 @@
 package io.tierstream.iceberg;
 
+import org.jspecify.annotations.Nullable;
 import io.tierstream.protocol.message.IcebergMessage.LogPosition;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import java.util.List;
@@ -11,7 +12,7 @@ import java.util.Set;
  *
  * @param complete whether {@code addedKeys} are all chunks of the stream, of which the table may have some already
  * @param removedChunks the keys of the removed chunks, each with one of its append times
- * @param transientKeys the removed chunks that were added since the version
+ * @param loggedKeys the chunks that were added since the version, also those since removed; null if the logs do not continue at it
  * @param sequences for each container, the end of the changes that are included
  * @param logPositions see {@link TableProgress}
  * @param laterTails the tails of the segments with events that follow the cut
@@ -22,7 +23,7 @@ record StreamChanges(
         boolean complete,
         Set<String> addedKeys,
         Map<String, Long> removedChunks,
-        List<String> transientKeys,
+        @Nullable Set<String> loggedKeys,
         Map<Integer, Long> sequences,
         Map<Integer, LogPosition> logPositions,
         List<SegmentTail> laterTails) {

@@ -74,6 +74,9 @@ final class TableUpdate {
 
     private StoredTable staged;
 
+    /** Whether a listing differs from the base by more than the logged changes, so that the base is of another history. */
+    private boolean unloggedChange;
+
     /** A chunk, and the file that hides some of its rows. */
     private record TableFile(DataFile data, @Nullable DeleteFile deletes) {}
 
@@ -114,7 +117,7 @@ final class TableUpdate {
         try {
             List<String> appendedKeys = snapshotRetention.isZero() ? null : listAppendedKeys();
             Snapshot snapshot = createSnapshot();
-            Snapshot append = appendedKeys == null ? null : tryCreateAppend(appendedKeys);
+            Snapshot append = appendedKeys == null || unloggedChange ? null : tryCreateAppend(appendedKeys);
             history = append == null
                     ? SnapshotHistory.restartHistory(snapshot)
                     : SnapshotHistory.extendHistory(base.current().snapshots(), append, snapshot, snapshotRetention);
@@ -134,15 +137,16 @@ final class TableUpdate {
 
     /** Returns the chunks that have each new event once and no other, or null if they are unknown or more than one batch. */
     private @Nullable List<String> listAppendedKeys() {
-        boolean hidesOldRows =
-                selection.startMicros() > 0 || !selection.discardedSegmentIds().isEmpty();
-        if (changes.complete() && (base.hasSnapshot() || hidesOldRows)) {
+        Set<String> loggedKeys = changes.loggedKeys();
+        boolean wholeHistory = !base.hasSnapshot() && changes.complete() && selection.startMicros() <= 0 && selection.discardedSegmentIds().isEmpty();
+        Stream<String> keys;
+        if (wholeHistory) {
+            keys = changes.addedKeys().stream();
+        } else if (loggedKeys != null && base.hasSnapshot()) {
+            keys = loggedKeys.stream().filter(ChunkMetadata::hasNewEvents).sorted();
+        } else {
             return null;
         }
-        Stream<String> keys = changes.complete()
-                ? changes.addedKeys().stream()
-                : Stream.concat(changes.addedKeys().stream(), changes.transientKeys().stream())
-                        .filter(ChunkMetadata::hasNewEvents);
         List<String> appendedKeys = keys.limit(memory.getBatchSize() + 1L).toList();
         return appendedKeys.size() > memory.getBatchSize() ? null : appendedKeys;
     }
@@ -209,6 +213,7 @@ final class TableUpdate {
 
     private void updateQueuedFiles() {
         for (FileChange change : Blocking.mapInParallel(executor, queuedFiles, this::updateFile)) {
+            unloggedChange |= changes.complete() && base.hasSnapshot() && !isLogged(change);
             if (!Objects.equals(change.before, change.after)) {
                 unstagedChanges.add(change);
             }
@@ -218,6 +223,18 @@ final class TableUpdate {
             }
         }
         queuedFiles.clear();
+    }
+
+    /** A chunk may also become visible as the cut advances, and disappear as it expires. */
+    private boolean isLogged(FileChange change) {
+        if (change.before != null) {
+            return change.after != null
+                    || changes.removedChunks().containsKey(change.key)
+                    || TableSchema.getAppendTimes(change.before.data).min() < selection.startMicros();
+        }
+        return (change.after == null && change.pendingTimeMicros == null)
+                || progress.pendingChunks().containsKey(change.key)
+                || (changes.loggedKeys() != null && changes.loggedKeys().contains(change.key));
     }
 
     private RowDelta drainChanges() {

@@ -231,11 +231,11 @@ final class TableWriter {
             targetsByStreamId.putIfAbsent(keys.streamId(), CutTarget.UNKNOWN);
             return commitChanges(keys, base.withoutSnapshot(), true, compactionRequested);
         }
-        TableProgress progress = status == ProgressStatus.VERIFIED ? base.getProgress() : TableProgress.NONE;
+        TableProgress progress = status == ProgressStatus.STALE ? TableProgress.NONE : base.getProgress();
         StreamChanges changes;
         StoredTable table;
         try (TableMemory.Reservation memory = tableMemory.openReservation()) {
-            changes = cluster.fetchChanges(layout, clusterId, progress, memory);
+            changes = cluster.fetchChanges(layout, clusterId, progress, status == ProgressStatus.VERIFIED, memory);
             CutTarget target = targetsByStreamId
                     .getOrDefault(keys.streamId(), base.hasSnapshot() ? CutTarget.UNKNOWN : CutTarget.NONE)
                     .applyChanges(changes, compactionRequested);

@@ -111,7 +111,7 @@ class LongHistoryTest {
                 false,
                 new HashSet<>(Set.of(key)),
                 Map.of("new-" + (index - 1), END_MICROS + index),
-                List.of(),
+                Set.of(key),
                 Map.of(),
                 Map.of(),
                 List.of());

@@ -246,7 +246,7 @@ class TableMemoryTest {
             addedKeys.addAll(keys);
             var selection = new RowSelection(startMicros, new TreeMap<>(endOffsets), new TreeSet<>());
             var changes = new StreamChanges(
-                    "cluster", selection, complete, addedKeys, removedChunks, List.of(), Map.of(), Map.of(), List.of());
+                    "cluster", selection, complete, addedKeys, removedChunks, null, Map.of(), Map.of(), List.of());
             return new TableUpdate(bucket, executor, loadTable(), changes, memory)
                     .commitVersion(Duration.ZERO)
                     .current()

@@ -63,7 +63,7 @@ class TableUpdateTest {
     private final NavigableSet<Long> discardedIds = new TreeSet<>();
 
     private Duration snapshotRetention = Duration.ZERO;
-    private List<String> transientKeys = List.of();
+    private List<String> extraLoggedKeys = List.of();
 
     @AfterEach
     void stopExecutor() {
@@ -251,13 +251,13 @@ class TableUpdateTest {
         EncodedChunk second = storeChunk("b", createSlice(1, 50, 50, BASE_MICROS + 50));
         concatenateChunks("/compacted-1", List.of(first, second));
         storeChunk("/compacted-unshared-2", createSlice(2, 0, 10, BASE_MICROS));
-        transientKeys = List.of("b");
+        extraLoggedKeys = List.of("b");
         commit(
                 NO_START,
                 Map.of(1L, 100L, 2L, 0L),
                 Set.of("/compacted-1", "/compacted-unshared-2"),
                 Map.of("a", BASE_MICROS, "b", BASE_MICROS + 50));
-        transientKeys = List.of();
+        extraLoggedKeys = List.of();
         commit(BASE_MICROS + 5, Map.of(3L, 0L), Set.of(), Map.of());
         cleaner.runPass();
         cleaner.runPass();
@@ -282,10 +282,18 @@ class TableUpdateTest {
         assertThat(listOperations())
                 .containsExactly("overwrite", "overwrite", "append c2", "replace", "append c3", "replace");
 
+        // A listing that agrees with the logs continues the history, and one that lacks chunks does not.
+        storeChunk("c4", createSlice(1, 40, 10, BASE_MICROS));
+        extraLoggedKeys = List.of("c4");
+        commit(loadTable(), true, NO_START, Map.of(2L, 0L), Set.of("c0", "c1", "c2", "c3", "c4"), Map.of());
+        assertThat(listOperations()).endsWith("append c3", "replace", "append c4", "replace");
+        extraLoggedKeys = List.of();
         commit(loadTable(), true, NO_START, Map.of(2L, 0L), Set.of("c0"), Map.of());
         assertThat(listOperations()).containsExactly("overwrite", "overwrite");
+        commit(loadTable(), true, NO_START, Map.of(2L, 0L), Set.of("c0", "c1"), Map.of());
+        assertThat(listOperations()).containsExactly("overwrite", "overwrite");
 
-        transientKeys = List.of("missing");
+        extraLoggedKeys = List.of("missing");
         commit(NO_START, Map.of(2L, 0L), Set.of(), Map.of("missing", BASE_MICROS));
         assertThat(listOperations()).containsExactly("overwrite", "overwrite");
     }
@@ -384,6 +392,10 @@ class TableUpdateTest {
             Map<Long, Long> endOffsets,
             Set<String> addedKeys,
             Map<String, Long> removedChunks) {
+        Set<String> loggedKeys = new TreeSet<>(extraLoggedKeys);
+        if (!complete) {
+ loggedKeys.addAll(addedKeys);
+ }
         var selection = new RowSelection(startMicros, new TreeMap<>(endOffsets), discardedIds);
         var changes = new StreamChanges(
                 "cluster",
@@ -391,7 +403,7 @@ class TableUpdateTest {
                 complete,
                 new TreeSet<>(addedKeys),
                 removedChunks,
-                transientKeys,
+                loggedKeys,
                 Map.of(),
                 Map.of(),
                 List.of());

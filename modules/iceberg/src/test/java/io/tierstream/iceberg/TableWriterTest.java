@@ -445,17 +445,17 @@ class TableWriterTest {
 
         @Override
         StreamChanges fetchChanges(
-                Layout layout, String clusterId, TableProgress progress, TableMemory.Reservation memory) {
+                Layout layout, String clusterId, TableProgress progress, boolean verified, TableMemory.Reservation memory) {
             UnsharedCut cut = resolveCut(layout);
             var selection = new RowSelection(Long.MIN_VALUE, cut.endOffsets(), new TreeSet<>());
-            boolean complete = !progress.clusterId().equals(clusterId);
+            boolean complete = !verified || !progress.clusterId().equals(clusterId);
             return new StreamChanges(
                     clusterId,
                     selection,
                     complete,
                     new TreeSet<>(complete ? chunkKeys : addedKeys),
                     Map.of(),
-                    List.of(),
+                    complete ? null : Set.copyOf(addedKeys),
                     Map.of(),
                     fetchLogPositions(layout),
                     cut.laterTails());
