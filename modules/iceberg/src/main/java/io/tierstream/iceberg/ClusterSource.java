@@ -1,6 +1,5 @@
 package io.tierstream.iceberg;
 
-import java.util.HashSet;
 import io.tierstream.chunk.ChunkMetadata;
 import io.tierstream.client.admin.TieredCut;
 import io.tierstream.client.admin.TieredCut.UnsharedCut;
@@ -29,6 +28,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -149,9 +149,9 @@ class ClusterSource {
         logs.values().stream().flatMap(log -> log.changes().stream()).forEach(change -> {
             switch (change.kind()) {
                 case ADDED -> {
- addedKeys.add(change.objectKey());
- loggedKeys.add(change.objectKey());
-}
+                    addedKeys.add(change.objectKey());
+                    loggedKeys.add(change.objectKey());
+                }
                 case REMOVED -> removedChunks.put(change.objectKey(), change.appendTimeMicros());
                 case SELECTION_CHANGED -> {}
             }

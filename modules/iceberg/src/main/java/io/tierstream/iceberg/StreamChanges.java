@@ -1,11 +1,11 @@
 package io.tierstream.iceberg;
 
-import org.jspecify.annotations.Nullable;
 import io.tierstream.protocol.message.IcebergMessage.LogPosition;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What has happened to a stream since a version of its table. The chunks that result hold every selected event once.

@@ -138,7 +138,10 @@ final class TableUpdate {
     /** Returns the chunks that have each new event once and no other, or null if they are unknown or more than one batch. */
     private @Nullable List<String> listAppendedKeys() {
         Set<String> loggedKeys = changes.loggedKeys();
-        boolean wholeHistory = !base.hasSnapshot() && changes.complete() && selection.startMicros() <= 0 && selection.discardedSegmentIds().isEmpty();
+        boolean wholeHistory = !base.hasSnapshot()
+                && changes.complete()
+                && selection.startMicros() <= 0
+                && selection.discardedSegmentIds().isEmpty();
         Stream<String> keys;
         if (wholeHistory) {
             keys = changes.addedKeys().stream();

@@ -394,8 +394,8 @@ class TableUpdateTest {
             Map<String, Long> removedChunks) {
         Set<String> loggedKeys = new TreeSet<>(extraLoggedKeys);
         if (!complete) {
- loggedKeys.addAll(addedKeys);
- }
+            loggedKeys.addAll(addedKeys);
+        }
         var selection = new RowSelection(startMicros, new TreeMap<>(endOffsets), discardedIds);
         var changes = new StreamChanges(
                 "cluster",

@@ -445,7 +445,11 @@ class TableWriterTest {
 
         @Override
         StreamChanges fetchChanges(
-                Layout layout, String clusterId, TableProgress progress, boolean verified, TableMemory.Reservation memory) {
+                Layout layout,
+                String clusterId,
+                TableProgress progress,
+                boolean verified,
+                TableMemory.Reservation memory) {
             UnsharedCut cut = resolveCut(layout);
             var selection = new RowSelection(Long.MIN_VALUE, cut.endOffsets(), new TreeSet<>());
             boolean complete = !verified || !progress.clusterId().equals(clusterId);
