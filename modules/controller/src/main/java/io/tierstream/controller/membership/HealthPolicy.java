@@ -118,7 +118,7 @@ final class HealthPolicy {
         }
         double minRate = PEER_RATE_FRACTION * report.commits().bytesPerSecond();
         long peerMicros = findPeerMedian(nodeId, rule.delay, minRate, cluster);
-        double weight = Math.max(rule.minMicros, (double) rule.peerFactor * peerMicros) / delayMicros;
+        double weight = Math.max((double) rule.minMicros, (double) rule.peerFactor * peerMicros) / delayMicros;
         if (weight >= 1) {
             return Health.GOOD;
         } else if (findPeerMedian(nodeId, Delays::appendMicros, minRate, cluster) <= Delays.MAX_PROMPT_APPEND_MICROS) {

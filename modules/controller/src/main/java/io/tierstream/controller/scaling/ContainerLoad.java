@@ -5,7 +5,9 @@ import io.tierstream.protocol.message.SegmentMessage.LoadReport;
 import io.tierstream.protocol.model.CheckpointSpace;
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 
 /** The load and the capacity of one container, as measured and as planned. Loads are in cost bytes per second. Not thread-safe. */
 final class ContainerLoad {
@@ -58,6 +60,10 @@ final class ContainerLoad {
     ContainerLoad(int containerId, StreamCatalog catalog) {
         this.containerId = containerId;
         this.catalog = catalog;
+    }
+
+    static double computeSum(List<ContainerLoad> containers, ToDoubleFunction<ContainerLoad> figure) {
+        return containers.stream().mapToDouble(figure).sum();
     }
 
     /** Records a report whose segments have {@code acceptedLoad} together, after their histories have been updated. */

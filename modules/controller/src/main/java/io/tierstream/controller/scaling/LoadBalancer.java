@@ -78,7 +78,7 @@ final class LoadBalancer {
         ContainerLoad fullest = Collections.max(sources, Placement.BY_UTILIZATION);
         boolean imbalanced = isImbalanced(fullest, Collections.min(targets, Placement.BY_UTILIZATION), 1);
         imbalancedRoundCount = imbalanced ? imbalancedRoundCount + 1 : 0;
-        boolean urgent = fullest.cpuPercent >= ContainerPacker.MAX_CPU_PERCENT || fullest.storeWeight < 1;
+        boolean urgent = fullest.cpuPercent >= ContainerDemand.MAX_CPU_PERCENT || fullest.storeWeight < 1;
         if (imbalancedRoundCount >= (urgent ? URGENT_ROUNDS : REQUIRED_ROUNDS)) {
             round.balanceContainers(sources);
         }

@@ -59,6 +59,12 @@ public final class Placement {
             return count;
         }
 
+        boolean canActivate() {
+            return weight > 0
+                    && countActive() < loopCount
+                    && readyContainers.stream().anyMatch(container -> container.use != Use.ACTIVE);
+        }
+
         double getLoad() {
             double load = 0;
             for (ContainerLoad container : containers) {
@@ -226,7 +232,7 @@ public final class Placement {
         List<ContainerLoad> preferred = new ArrayList<>(store.readyContainers);
         preferred.sort(Comparator.<ContainerLoad, Boolean>comparing(container -> container.use != Use.ACTIVE)
                 .thenComparingInt(container -> -container.getSegmentCount()));
-        int usedCount = Math.max(store.countActive(), segmentCount / ContainerPacker.MAX_SEGMENT_COUNT + 1);
+        int usedCount = Math.max(store.countActive(), segmentCount / ContainerDemand.MAX_SEGMENT_COUNT + 1);
         return Collections.min(
                 preferred.subList(0, Math.min(usedCount, preferred.size())),
                 Comparator.comparingDouble(ContainerLoad::getLoad));
