@@ -76,6 +76,23 @@ class HealthTest {
     }
 
     @Test
+    void slowNetworkNeverLeavesASecondContainerOnAStore() {
+        containers.commitLatencyNanos = _ -> 12_000_000;
+        containers.cpuPercent = _ -> 95;
+        runForSeconds(5);
+        assertThat(countLoadedContainers()).isGreaterThan(NODE_COUNT);
+
+        containers.cpuPercent = _ -> 55;
+        runForSeconds(20);
+        assertThat(countLoadedContainers()).isEqualTo(NODE_COUNT);
+        assertThat(getLoadsByNode()).hasSize(NODE_COUNT);
+
+        cluster.nodes.get(5).work = createReport(new Delays(3000, 10_000, 10_000, 100), 0);
+        runForSeconds(10);
+        assertThat(countLoadedContainers()).isEqualTo(NODE_COUNT - 1);
+    }
+
+    @Test
     void packingThatMakesCommitsLateIsTriedEverMoreRarely() {
         containers.commitLatencyNanos = containerId -> containers.getLoad(containerId) > 40e6 ? 12_000_000 : 3_000_000;
         runForSeconds(60);
@@ -172,6 +189,12 @@ class HealthTest {
         assertThat(loadsBefore)
                 .doesNotContainKey(
                         cluster.getView().containers().get(loaded.containerId()).nodeId());
+    }
+
+    private long countLoadedContainers() {
+        return cluster.getView().containers().stream()
+                .filter(owner -> containers.getLoad(owner.containerId()) > 0)
+                .count();
     }
 
     private TestNode getLoadedNode() {

@@ -21,9 +21,6 @@ final class ContainerDemand {
     /** A loop is full at this use of a core. */
     static final int MAX_CPU_PERCENT = 85;
 
-    /** From this use of a core, a loop may be the cause of late commits. */
-    static final int BUSY_CPU_PERCENT = 60;
-
     /** The use of a core at which a growth aims. */
     static final int GROWN_CPU_PERCENT = 70;
 
@@ -95,7 +92,7 @@ final class ContainerDemand {
                         (int) ContainerLoad.computeSum(active, ContainerLoad::getSegmentCount), MAX_SEGMENT_COUNT));
         int nextCount = tryGrowth(stores, count, cpuPercent, delayNanos);
         if (nextCount == count) {
-            nextCount = tryShrink(count, minCount);
+            nextCount = tryShrink(count, minCount, usableStoreCount);
         }
         if (nextCount != count) {
             LOG.info(
@@ -118,7 +115,7 @@ final class ContainerDemand {
         lateRoundCount = delayNanos > MAX_DELAY_NANOS ? lateRoundCount + 1 : 0;
         int grownCount = Math.max(
                 busyRoundCount >= BUSY_ROUNDS ? (int) Math.ceil(forecastCpuPercent / GROWN_CPU_PERCENT) : count,
-                lateRoundCount >= LATE_ROUNDS ? count + countReliefContainers(stores, count, cpuPercent) : count);
+                lateRoundCount >= LATE_ROUNDS ? count + countReliefContainers(stores, count) : count);
         if (grownCount == count || stores.stream().noneMatch(Store::canActivate)) {
             return count;
         }
@@ -135,10 +132,10 @@ final class ContainerDemand {
     }
 
     /** Returns a lower count if it has long sufficed, even with CPU and delay proportional to load, and otherwise {@code count}. */
-    private int tryShrink(int count, int minCount) {
+    private int tryShrink(int count, int minCount, long storeCount) {
         double neededCount = Math.max(
                 Math.max(count / 2.0, averageCpuPercent / SHRUNK_CPU_PERCENT),
-                count * averageDelayNanos / PREFERRED_DELAY_NANOS);
+                Math.min(count * averageDelayNanos / PREFERRED_DELAY_NANOS, (double) storeCount));
         int shrunkCount = Math.max(minCount, (int) Math.ceil(neededCount));
         sparseNanos = shrunkCount < count ? sparseNanos + pollIntervalNanos : 0;
         if (sparseNanos < shrinkDelayNanos) {
@@ -150,19 +147,14 @@ final class ContainerDemand {
     }
 
     /**
-     * Returns how many containers to add against late commits, whose cause and whose offered load are unknown. Another store
-     * relieves the network, the disk and the journal; another loop of every store helps only if the loops are busy.
+     * Returns how many containers to add against late commits, whose offered load is unknown. Another store relieves the network, the
+     * disk and the journal. Another loop of a loaded store shares them, and adds packets.
      */
-    private static int countReliefContainers(List<Store> stores, int count, double cpuPercent) {
-        int maxActiveCount = stores.stream().mapToInt(Store::countActive).max().orElseThrow();
-        List<Store> targets = stores.stream().filter(Store::canActivate).toList();
-        int unevenCount = (int) targets.stream()
-                .filter(store -> store.countActive() < maxActiveCount)
+    private static int countReliefContainers(List<Store> stores, int count) {
+        return (int) stores.stream()
+                .filter(store -> store.countActive() == 0 && store.canActivate())
+                .limit(count)
                 .count();
-        if (unevenCount > 0) {
-            return Math.min(count, unevenCount);
-        }
-        return cpuPercent >= BUSY_CPU_PERCENT * count ? targets.size() : 0;
     }
 
     /** The median leaves a single slow store to its weight. A throttled container is late, however quickly it commits. */

@@ -11,6 +11,9 @@ final class ContainerPacker {
     /** A container that uses this part of a core is worth emptying, however few its bytes. */
     private static final int MIN_CPU_PERCENT = 10;
 
+    /** A loop below this use of a core can take more, whatever the others use. */
+    private static final int SPARE_CPU_PERCENT = 60;
+
     private static final double MIN_EFFICIENCY = 0.25;
     private static final double EFFICIENCY_RISE_PER_ROUND = 0.01;
 
@@ -36,6 +39,10 @@ final class ContainerPacker {
             }
         }
         int activeCount = listActive(stores).size();
+        // Only a store without load replaces one of weight 0. A second container would double a loaded store's share.
+        int usableStoreCount =
+                (int) stores.stream().filter(store -> store.weight() > 0).count();
+        count = Math.max(count - (active.size() - activeCount), Math.min(count, usableStoreCount));
         for (; activeCount > count; activeCount--) {
             drainContainer(findFullestStore(stores));
         }
@@ -45,7 +52,7 @@ final class ContainerPacker {
             Store source = findFullestStore(stores);
             if (activeCount < count) {
                 activeCount++;
-            } else if (computeFill(target, 1) * MIN_EXCHANGE_GAIN < computeFill(source, 0)) {
+            } else if (target.countActive() < source.countActive() && computeFill(target, 1) * MIN_EXCHANGE_GAIN < computeFill(source, 0)) {
                 drainContainer(source);
             } else {
                 break;
@@ -85,7 +92,7 @@ final class ContainerPacker {
                         container.averageAcceptedLoad / meanLoad / cpuRatio,
                         MIN_EFFICIENCY,
                         container.relativeEfficiency);
-            } else if (container.averageCpuPercent < Math.max(meanCpuPercent, ContainerDemand.BUSY_CPU_PERCENT)) {
+            } else if (container.averageCpuPercent < Math.max(meanCpuPercent, SPARE_CPU_PERCENT)) {
                 container.relativeEfficiency = Math.min(1, container.relativeEfficiency + EFFICIENCY_RISE_PER_ROUND);
             }
         }
