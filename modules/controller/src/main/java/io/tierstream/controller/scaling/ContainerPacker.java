@@ -52,7 +52,8 @@ final class ContainerPacker {
             Store source = findFullestStore(stores);
             if (activeCount < count) {
                 activeCount++;
-            } else if (target.countActive() < source.countActive() && computeFill(target, 1) * MIN_EXCHANGE_GAIN < computeFill(source, 0)) {
+            } else if (target.countActive() < source.countActive()
+                    && computeFill(target, 1) * MIN_EXCHANGE_GAIN < computeFill(source, 0)) {
                 drainContainer(source);
             } else {
                 break;
