@@ -1,5 +1,6 @@
 package io.tierstream.kafka;
 
+import java.util.stream.Stream;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
@@ -184,8 +185,9 @@ class RangeTopicTest {
         }
     }
 
-    @Test
-    void historyOfAHundredSegmentsStaysWithinTheReadMemory() {
+    @ParameterizedTest
+@ValueSource(ints = {1, 4})
+void historyOfAHundredSegmentsStaysWithinTheReadMemory(int consumerCount) {
         scaleStream(IntStream.range(1, 100).mapToObj("0/%02d"::formatted).toList(), List.of());
         valueBytes = 20_000;
         for (int round = 0; round < 2; round++) {
@@ -193,11 +195,14 @@ class RangeTopicTest {
             listeners.awaitResult(listeners.admin.flushStream(TOPIC));
         }
         ReadMemory memory = listeners.readMemories.getFirst();
-        SimulatedConsumer consumer = createConsumer(0, 0);
-        var exceeded = new AtomicBoolean();
+var exceeded = new AtomicBoolean();
         listeners.world.getNetwork().addObserver((_, _, _, _) -> exceeded.compareAndSet(false, memory.isOverLimit()));
 
-        assertThat(consumer.readAll().values()).containsExactlyInAnyOrderElementsOf(values);
+        List<SimulatedConsumer> consumers = Stream.generate(() -> createConsumer(0, 0)).limit(consumerCount).toList();
+consumers.forEach(consumer -> consumer.fetchRecords(0)); // Their cursors then compete for the memory.
+for (SimulatedConsumer consumer : consumers) {
+assertThat(consumer.readAll().values()).containsExactlyInAnyOrderElementsOf(values);
+}
         assertThat(exceeded).isFalse();
     }
 

@@ -1,5 +1,6 @@
 package io.tierstream.client.kafka;
 
+import io.tierstream.client.reader.MergeBudget;
 import io.tierstream.client.KafkaGroupDescription;
 import io.tierstream.client.KafkaGroupDescription.Partition;
 import io.tierstream.client.cluster.ClusterClient;
@@ -89,7 +90,7 @@ final class KafkaLagCounter {
     }
 
     private CompletableFuture<List<KafkaGroupDescription>> countRangeLags(TimeOffsetReader.Options searchOptions) {
-        var client = new TopicClient(cluster, partitions, searchOptions::workers);
+        var client = new TopicClient(cluster, partitions, searchOptions::workers, new MergeBudget(0));
         List<RangePartition> ranges = IntStream.range(0, layout.stream().countPartitions())
                 .mapToObj(index -> new RangePartition(client, layout, index))
                 .toList();

@@ -24,6 +24,7 @@ public final class ReadMemory {
     private final SharedBudget storedBudget;
     private final SharedBudget decodedBudget;
     private final long limitBytes;
+private final MergeBudget mergeBudget;
 
     /** {@code targetBytes} applies to stored slices, which are in direct memory, and again to decoded events on the heap. */
     public ReadMemory(long targetBytes) {
@@ -31,13 +32,18 @@ public final class ReadMemory {
         this.decodedBudget = new SharedBudget(targetBytes);
         this.totalWindowBytes = targetBytes / 4; // Credit that was granted to fewer readers cannot be taken back.
         this.limitBytes = 2 * targetBytes;
+this.mergeBudget = new MergeBudget(targetBytes / 3 * 2); // The slices that merges wait for need the rest.
     }
 
     public Share openShare(Executor loop, Executor workers) {
         return new Share(loop, workers);
     }
 
-    public long getLimitBytes() {
+    public MergeBudget getMergeBudget() {
+return mergeBudget;
+}
+
+public long getLimitBytes() {
         return limitBytes;
     }
 

@@ -52,7 +52,9 @@ public final class PartitionMerger implements SegmentFeed.Sink {
     /** A source's key is raised only when it is first, so the keys of the others are lower bounds. */
     private final Queue<Source> sourcesByKey = new PriorityQueue<>(PartitionMerger::compareKeys);
 
-    private SegmentFrontier frontier;
+    private final MergeTurn turn;
+private SegmentFrontier frontier;
+private long waitingBytes;
     private Numbering numbering;
     private long endMicros;
     private long nextOffset;
@@ -108,6 +110,7 @@ public final class PartitionMerger implements SegmentFeed.Sink {
         this.client = partition.getClient();
         this.loop = client.getCluster().getLoop();
         this.feed = feed;
+this.turn = new MergeTurn(loop, client.getMergeBudget(), this::scheduleMerge);
         this.listener = listener;
         this.range = partition.getRange();
         this.startOffset = startOffset;
@@ -132,24 +135,21 @@ public final class PartitionMerger implements SegmentFeed.Sink {
         }
         listener.getLeases().addLease(lease);
         Source source = null;
-        long byteCount = 0;
         for (Event event : events) {
             if (source == null || source.segment.segmentId() != event.segmentId()) {
                 source = requireNonNull(sourcesById.get(event.segmentId()));
             }
             if (event.offset() != source.receivedOffset++ || event.appendTimeMicros() < source.boundMicros) {
-                feed.addMergeUsage(byteCount, 0);
                 onFailure(createOrderError(source, event), true);
                 return;
             }
             long eventBytes = estimateBytes(event);
             source.events.add(event);
             source.byteCount += eventBytes;
-            source.boundMicros = event.appendTimeMicros();
-            byteCount += eventBytes;
+            source.boundMicros = event.appendTimeMicros(); waitingBytes += eventBytes;
             maxReceivedMicros = Math.max(maxReceivedMicros, source.boundMicros);
         }
-        feed.addMergeUsage(byteCount, 0);
+        
         mergeEvents();
     }
 
@@ -195,15 +195,16 @@ public final class PartitionMerger implements SegmentFeed.Sink {
         var source = new Source(segment, !range.encloses(segment.range()), offset);
         sourcesById.put(segment.segmentId(), source);
         sourcesByKey.add(source);
-        feed.addMergeUsage(0, 1);
+        
         feed.startSegment(this, segment, offset);
     }
 
     private void stopSegments() {
         for (Source source : sourcesById.values()) {
             feed.stopSegment(this, source.segment.segmentId());
-            feed.addMergeUsage(-source.byteCount, -1);
-        }
+            }
+waitingBytes = 0;
+turn.close();
         sourcesById.clear();
         sourcesByKey.clear();
     }
@@ -219,7 +220,7 @@ public final class PartitionMerger implements SegmentFeed.Sink {
             while ((first = raiseKey(source, next)) && !source.events.isEmpty() && source.keyMicros < endMicros) {
                 skippedCount += passEvent(source) ? 0 : 1;
             }
-            feed.addMergeUsage(source.byteCount - previousBytes, 0);
+            waitingBytes += source.byteCount - previousBytes;
             if (source.events.isEmpty() && source.successors != null) {
                 finishSource(source, source.successors);
             } else {
@@ -231,6 +232,7 @@ public final class PartitionMerger implements SegmentFeed.Sink {
         }
         if (nextOffset != previousOffset) {
             progressNanos = loop.getNanos();
+turn.recordProgress();
             if (nextOffset - savedOffset >= RecentCuts.MAX_DISTANCE / 2) {
                 saveCut();
             }
@@ -241,8 +243,9 @@ public final class PartitionMerger implements SegmentFeed.Sink {
                     .sum();
             startNextNumbering();
         } else {
-            controlSources();
-        }
+skippedCount += limitMemory();
+requestWatermarks();
+}
         listener.getLeases().releaseEvents(skippedCount);
         if (nextOffset != previousOffset && nextOffset > startOffset) {
             listener.onProgress(nextOffset);
@@ -280,33 +283,60 @@ public final class PartitionMerger implements SegmentFeed.Sink {
 
     private void finishSource(Source source, List<SegmentInfo> successors) {
         sourcesById.remove(source.segment.segmentId());
-        feed.addMergeUsage(0, -1);
+        
 
         frontier.finishSegment(source.segment, successors).stream()
                 .filter(frontier::isReadable)
                 .forEach(successor -> addSource(successor, 0));
     }
 
-    /** Pauses the segments that are far ahead, and asks for the watermarks of those that are behind. */
-    private void controlSources() {
-        long shareBytes = feed.getMergeShareBytes();
-        long neededMicros = endMicros == Long.MAX_VALUE ? maxReceivedMicros + 1 : endMicros;
+    /**
+     * Over its limit, it pauses the segments that exceed an equal share of it, and discards their excess, which is read again later. Returns
+     * the number of discarded events.
+     */
+private int limitMemory() {
+long limitBytes = turn.computeLimitBytes(waitingBytes, () -> sourcesById.size() * sourcesById.values().stream().mapToLong(source -> source.byteCount).max().orElseThrow());
+long shareBytes = limitBytes / sourcesById.size();
+boolean exceeded = waitingBytes > limitBytes;
+int discardedCount = 0;
+for (Source source : sourcesById.values()) {
+if (limitBytes == 0 || (exceeded && source.byteCount > shareBytes)) {
+feed.stopSegment(this, source.segment.segmentId());
+source.paused = true;
+source.successors = null;
+discardedCount += discardEvents(source, shareBytes, limitBytes == 0 ? 0 : 1);
+} else if (source.paused && source.byteCount <= shareBytes / 8) {
+source.paused = false;
+feed.startSegment(this, source.segment, source.receivedOffset);
+}
+}
+return discardedCount;
+}
+
+private int discardEvents(Source source, long keptBytes, int minKeptCount) {
+int discardedCount = 0;
+for (; source.byteCount > keptBytes && source.events.size() > minKeptCount; discardedCount++) {
+Event event = source.events.removeLast();
+long eventBytes = estimateBytes(event);
+source.byteCount -= eventBytes;
+waitingBytes -= eventBytes;
+source.receivedOffset--;
+source.boundMicros = event.appendTimeMicros();
+}
+return discardedCount;
+}
+
+/** Asks for the watermarks of the segments that are behind the received events. */
+private void requestWatermarks() {
+long neededMicros = endMicros == Long.MAX_VALUE ? maxReceivedMicros + 1 : endMicros;
         long waitingCount = sourcesById.values().stream()
                 .filter(source -> !source.events.isEmpty())
                 .count();
         for (Source source : sourcesById.values()) {
-            if (source.successors != null) {
-                continue;
-            }
-            if (source.paused ? source.byteCount <= shareBytes / 4 : source.byteCount > shareBytes) {
-                source.paused = !source.paused;
-                if (source.paused) {
-                    feed.stopSegment(this, source.segment.segmentId());
-                } else {
-                    feed.startSegment(this, source.segment, source.receivedOffset);
-                }
-            }
-            boolean othersWait = waitingCount > (source.events.isEmpty() ? 0 : 1);
+            if (source.successors != null || source.paused) {
+continue;
+}
+boolean othersWait = waitingCount > (source.events.isEmpty() ? 0 : 1);
             if ((othersWait || endMicros != Long.MAX_VALUE)
                     && !source.watermarkRequested
                     && source.receivedOffset >= source.watermarkOffset
@@ -386,7 +416,7 @@ public final class PartitionMerger implements SegmentFeed.Sink {
                 cut -> {
                     if (!closed) {
                         frontier = startSegments(cut);
-                        controlSources();
+requestWatermarks();
                         listener.onProgress(nextOffset);
                     }
                 },

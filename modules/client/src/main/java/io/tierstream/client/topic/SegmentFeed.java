@@ -32,10 +32,9 @@ public final class SegmentFeed {
     private final ClusterClient cluster;
     private final IntFunction<Executor> workerFactory;
     private final LongConsumer memoryListener;
-    private final long mergeBudgetBytes;
+    
     private final List<Channel> channels = new ArrayList<>();
-    private long mergeBytes;
-    private int mergedSegmentCount;
+    
 
     /** The reader of one partition. After the end or a failure of a segment, it hears nothing more of it. */
     public interface Sink {
@@ -53,17 +52,15 @@ public final class SegmentFeed {
      *
      * @param workerFactory returns the workers of the reader with an index
      * @param memoryListener receives each change of the bytes that the sinks hold
-     * @param mergeBudgetBytes for the events that wait for those of other segments
      */
     public SegmentFeed(
             ClusterClient cluster,
             IntFunction<Executor> workerFactory,
-            LongConsumer memoryListener,
-            long mergeBudgetBytes) {
+            LongConsumer memoryListener) {
         this.cluster = cluster;
         this.workerFactory = workerFactory;
         this.memoryListener = memoryListener;
-        this.mergeBudgetBytes = mergeBudgetBytes;
+        
     }
 
     public void startSegment(Sink sink, SegmentInfo segment, long offset) {
@@ -95,17 +92,6 @@ public final class SegmentFeed {
         return channels.stream()
                 .filter(channel -> sink.equals(channel.sinks.get(segmentId)))
                 .allMatch(channel -> requireNonNull(channel.reader).isReceiving(segmentId));
-    }
-
-    /** Counts the events that wait in merges, and the segments of those. */
-    void addMergeUsage(long byteCount, int segmentCount) {
-        mergeBytes += byteCount;
-        mergedSegmentCount += segmentCount;
-    }
-
-    /** Returns how many bytes of one segment may wait in a merge. The total stays within twice the budget, and one batch for each. */
-    long getMergeShareBytes() {
-        return mergeBytes > mergeBudgetBytes ? mergeBudgetBytes / mergedSegmentCount : mergeBudgetBytes;
     }
 
     private final class Channel implements SegmentReader.Listener {

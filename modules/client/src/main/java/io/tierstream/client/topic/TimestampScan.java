@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Confined to its cluster client's loop.
  */
 public final class TimestampScan implements PartitionListener {
-    private static final long MERGE_BUDGET_BYTES = 32 << 20;
+    
 
     private final long minMicros;
     private final long endOffset;
@@ -59,7 +59,7 @@ public final class TimestampScan implements PartitionListener {
         }
         TopicClient client = partition.getClient();
         var feed = new SegmentFeed(
-                client.getCluster(), index -> client.createWorkers(), byteCount -> {}, MERGE_BUDGET_BYTES);
+                client.getCluster(), index -> client.createWorkers(), byteCount -> {});
         var merger = new PartitionMerger(partition, cut, cut.offset(), feed, this);
         result.whenComplete((found, error) -> {
             merger.close();

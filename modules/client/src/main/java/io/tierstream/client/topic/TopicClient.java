@@ -1,5 +1,6 @@
 package io.tierstream.client.topic;
 
+import io.tierstream.client.reader.MergeBudget;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.cluster.ClusterClient;
@@ -19,11 +20,13 @@ public final class TopicClient {
     private final ClusterClient cluster;
     private final PartitionClient partitions;
     private final Supplier<Executor> workerFactory;
-    private final WatermarkClient watermarks;
+    private final MergeBudget mergeBudget;
+private final WatermarkClient watermarks;
     private final RecentCuts recentCuts = new RecentCuts();
 
     /** {@code workerFactory} returns the workers of one {@code SegmentReader}. */
-    public TopicClient(ClusterClient cluster, PartitionClient partitions, Supplier<Executor> workerFactory) {
+    public TopicClient(ClusterClient cluster, PartitionClient partitions, Supplier<Executor> workerFactory, MergeBudget mergeBudget) {
+this.mergeBudget = mergeBudget;
         this.cluster = cluster;
         this.partitions = partitions;
         this.workerFactory = workerFactory;
@@ -42,7 +45,11 @@ public final class TopicClient {
         return watermarks;
     }
 
-    RecentCuts getRecentCuts() {
+    MergeBudget getMergeBudget() {
+return mergeBudget;
+}
+
+RecentCuts getRecentCuts() {
         return recentCuts;
     }
 

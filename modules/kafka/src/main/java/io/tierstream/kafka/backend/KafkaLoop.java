@@ -1,5 +1,6 @@
 package io.tierstream.kafka.backend;
 
+import io.tierstream.client.reader.MergeBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.client.reader.ReadMemory;
@@ -33,7 +34,7 @@ public final class KafkaLoop {
 
     private static final Ramp EVENT_RATE_RAMP = new Ramp(12_000, 40_000);
 
-    private static final long MAX_MERGE_BUDGET_BYTES = 256 << 20;
+    
 
     private final KafkaConfig config;
     private final RateMeter eventRate;
@@ -86,12 +87,11 @@ public final class KafkaLoop {
         return readMemory.openShare(loop, decoders);
     }
 
-    /** Returns the memory for one consumer's events that wait for those of other segments. It must leave space for those. */
-    public long getMergeBudgetBytes() {
-        return Math.min(readMemory.getLimitBytes() / 8, MAX_MERGE_BUDGET_BYTES);
-    }
+    public MergeBudget getMergeBudget() {
+return readMemory.getMergeBudget();
+}
 
-    public ProduceMemory getProduceMemory() {
+public ProduceMemory getProduceMemory() {
         return produceMemory;
     }
 

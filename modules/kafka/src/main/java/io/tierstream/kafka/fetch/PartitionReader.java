@@ -55,8 +55,7 @@ final class PartitionReader {
         this.feed = new SegmentFeed(
                 backend.getCluster(),
                 index -> index == 0 ? decoders : backend.getLoop().openReadShare(),
-                memoryListener,
-                backend.getLoop().getMergeBudgetBytes());
+                memoryListener);
         this.changeListener = changeListener;
     }
 

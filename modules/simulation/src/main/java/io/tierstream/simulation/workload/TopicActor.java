@@ -1,5 +1,6 @@
 package io.tierstream.simulation.workload;
 
+import io.tierstream.client.reader.MergeBudget;
 import io.tierstream.client.Event;
 import io.tierstream.client.partition.LayoutCache;
 import io.tierstream.client.partition.PartitionClient;
@@ -59,8 +60,8 @@ final class TopicActor implements Actor {
         var partitions = new PartitionClient(client.cluster(), new LayoutCache(client.cluster()));
         openReadersPeriodically(new Clients(
                 client,
-                new TopicClient(client.cluster(), partitions, () -> workers),
-                new SegmentFeed(client.cluster(), _ -> workers, _ -> {}, mergeBudgetBytes)));
+                new TopicClient(client.cluster(), partitions, () -> workers, new MergeBudget(mergeBudgetBytes)),
+                new SegmentFeed(client.cluster(), _ -> workers, _ -> {})));
     }
 
     /** With wrong clocks, an event can have an append time that the other stores reach only days later. */
