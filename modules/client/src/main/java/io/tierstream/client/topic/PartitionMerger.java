@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * client's loop.
  */
 public final class PartitionMerger implements SegmentFeed.Sink {
-    private static final long CREDIT_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long CREDIT_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** After this, a merge that waits for an unavailable segment stops delaying the other partitions of its feed. */
     private static final long MAX_CREDIT_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -110,6 +110,7 @@ private long waitingBytes;
         this.client = partition.getClient();
         this.loop = client.getCluster().getLoop();
         this.feed = feed;
+this.progressNanos = loop.getNanos();
 this.turn = new MergeTurn(loop, client.getMergeBudget(), this::scheduleMerge);
         this.listener = listener;
         this.range = partition.getRange();
@@ -247,6 +248,7 @@ skippedCount += limitMemory();
 requestWatermarks();
 }
         listener.getLeases().releaseEvents(skippedCount);
+checkCredit();
         if (nextOffset != previousOffset && nextOffset > startOffset) {
             listener.onProgress(nextOffset);
         }
@@ -344,9 +346,7 @@ boolean othersWait = waitingCount > (source.events.isEmpty() ? 0 : 1);
                 requestWatermark(source, neededMicros);
             }
         }
-        if (waitingCount > 0) {
-            scheduleCreditCheck();
-        }
+        
     }
 
     private void requestWatermark(Source source, long timeMicros) {
@@ -387,26 +387,22 @@ boolean othersWait = waitingCount > (source.events.isEmpty() ? 0 : 1);
     }
 
     /** The events that wait can hold the credit that the first source needs for its next ones. */
-    private void scheduleCreditCheck() {
-        if (creditCheckScheduled || !listener.getLeases().holdsCredit()) {
-            return;
-        }
-        creditCheckScheduled = true;
-        loop.schedule(CREDIT_CHECK_INTERVAL_NANOS, () -> {
-            creditCheckScheduled = false;
-            if (sourcesById.values().stream().allMatch(source -> source.events.isEmpty())) {
-                return;
-            }
-            if (!listener.hasBacklog()
-                    && (!feed.isReceiving(this, sourcesByKey.element().segment.segmentId())
-                            || loop.getNanos() - progressNanos > MAX_CREDIT_HOLD_NANOS)) {
-                listener.getLeases().returnCredit();
-            }
-            scheduleCreditCheck();
-        });
-    }
+    private void checkCredit() {
+if (waitingBytes == 0 || !listener.getLeases().holdsCredit()) {
+return;
+}
+if (!listener.hasBacklog() && (!feed.isReceiving(this, sourcesByKey.element().segment.segmentId()) || loop.getNanos() - progressNanos > MAX_CREDIT_HOLD_NANOS)) {
+listener.getLeases().returnCredit();
+} else if (!creditCheckScheduled) {
+creditCheckScheduled = true;
+loop.schedule(CREDIT_CHECK_INTERVAL_NANOS, () -> {
+creditCheckScheduled = false;
+checkCredit();
+});
+}
+}
 
-    /** The events from {@link #endMicros} on have other offsets. */
+/** The events from {@link #endMicros} on have other offsets. */
     private void startNextNumbering() {
         stopSegments();
         maxReceivedMicros = Long.MIN_VALUE;
