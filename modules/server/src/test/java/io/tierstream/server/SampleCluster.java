@@ -118,7 +118,6 @@ final class SampleCluster implements AutoCloseable {
         }
     }
 
-    /** Returns one sorted line for each event of each stream. */
     /** Reads each partition from its earliest to its latest offset, and requires the offsets to be consecutive. */
     List<String> describeKafkaRecords(StreamInfo stream) {
         List<String> lines = new ArrayList<>();
@@ -147,6 +146,7 @@ final class SampleCluster implements AutoCloseable {
         return lines;
     }
 
+    /** Returns one sorted line for each event of each stream. */
     List<String> describeEvents() {
         return describeEvents(ReaderOptions.DEFAULT);
     }
