@@ -1,6 +1,5 @@
 package io.tierstream.kafka;
 
-import java.util.stream.Stream;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
@@ -37,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -186,8 +186,8 @@ class RangeTopicTest {
     }
 
     @ParameterizedTest
-@ValueSource(ints = {1, 4})
-void historyOfAHundredSegmentsStaysWithinTheReadMemory(int consumerCount) {
+    @ValueSource(ints = {1, 4})
+    void historyOfAHundredSegmentsStaysWithinTheReadMemory(int consumerCount) {
         scaleStream(IntStream.range(1, 100).mapToObj("0/%02d"::formatted).toList(), List.of());
         valueBytes = 20_000;
         for (int round = 0; round < 2; round++) {
@@ -195,14 +195,15 @@ void historyOfAHundredSegmentsStaysWithinTheReadMemory(int consumerCount) {
             listeners.awaitResult(listeners.admin.flushStream(TOPIC));
         }
         ReadMemory memory = listeners.readMemories.getFirst();
-var exceeded = new AtomicBoolean();
+        var exceeded = new AtomicBoolean();
         listeners.world.getNetwork().addObserver((_, _, _, _) -> exceeded.compareAndSet(false, memory.isOverLimit()));
 
-        List<SimulatedConsumer> consumers = Stream.generate(() -> createConsumer(0, 0)).limit(consumerCount).toList();
-consumers.forEach(consumer -> consumer.fetchRecords(0)); // Their cursors then compete for the memory.
-for (SimulatedConsumer consumer : consumers) {
-assertThat(consumer.readAll().values()).containsExactlyInAnyOrderElementsOf(values);
-}
+        List<SimulatedConsumer> consumers =
+                Stream.generate(() -> createConsumer(0, 0)).limit(consumerCount).toList();
+        consumers.forEach(consumer -> consumer.fetchRecords(0)); // Their cursors then compete for the memory.
+        for (SimulatedConsumer consumer : consumers) {
+            assertThat(consumer.readAll().values()).containsExactlyInAnyOrderElementsOf(values);
+        }
         assertThat(exceeded).isFalse();
     }
 

@@ -1,12 +1,12 @@
 package io.tierstream.client.kafka;
 
-import io.tierstream.client.reader.MergeBudget;
 import io.tierstream.client.KafkaGroupDescription;
 import io.tierstream.client.KafkaGroupDescription.Partition;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.partition.PartitionClient;
 import io.tierstream.client.partition.PartitionClient.Link;
+import io.tierstream.client.reader.MergeBudget;
 import io.tierstream.client.topic.RangePartition;
 import io.tierstream.client.topic.TimeOffsetReader;
 import io.tierstream.client.topic.TopicClient;

@@ -1,10 +1,11 @@
 package io.tierstream.client.reader;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.Executor;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * The memory of events that wait in merges for those of other segments. A merge of history needs a slice of each of its segments before it
  * can pass any event on, so merges that each held a part of that would all stall. They take turns instead, with reservations that are
@@ -26,7 +27,9 @@ public final class MergeBudget {
     }
 
     private synchronized void grantReservations() {
-        for (Iterator<Map.Entry<Account, Runnable>> entries = waitingAccounts.entrySet().iterator(); entries.hasNext(); ) {
+        for (Iterator<Map.Entry<Account, Runnable>> entries =
+                        waitingAccounts.entrySet().iterator();
+                entries.hasNext(); ) {
             Map.Entry<Account, Runnable> next = entries.next();
             Account account = next.getKey();
             if (reservedBytes + account.requestedBytes > budgetBytes) {

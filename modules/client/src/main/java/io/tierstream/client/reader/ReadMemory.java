@@ -24,7 +24,7 @@ public final class ReadMemory {
     private final SharedBudget storedBudget;
     private final SharedBudget decodedBudget;
     private final long limitBytes;
-private final MergeBudget mergeBudget;
+    private final MergeBudget mergeBudget;
 
     /** {@code targetBytes} applies to stored slices, which are in direct memory, and again to decoded events on the heap. */
     public ReadMemory(long targetBytes) {
@@ -32,7 +32,7 @@ private final MergeBudget mergeBudget;
         this.decodedBudget = new SharedBudget(targetBytes);
         this.totalWindowBytes = targetBytes / 4; // Credit that was granted to fewer readers cannot be taken back.
         this.limitBytes = 2 * targetBytes;
-this.mergeBudget = new MergeBudget(targetBytes / 3 * 2); // The slices that merges wait for need the rest.
+        this.mergeBudget = new MergeBudget(targetBytes / 3 * 2); // The slices that merges wait for need the rest.
     }
 
     public Share openShare(Executor loop, Executor workers) {
@@ -40,10 +40,10 @@ this.mergeBudget = new MergeBudget(targetBytes / 3 * 2); // The slices that merg
     }
 
     public MergeBudget getMergeBudget() {
-return mergeBudget;
-}
+        return mergeBudget;
+    }
 
-public long getLimitBytes() {
+    public long getLimitBytes() {
         return limitBytes;
     }
 

@@ -1,11 +1,12 @@
 package io.tierstream.client.topic;
 
-import io.tierstream.protocol.runtime.EventLoop;
-import java.util.function.LongSupplier;
 import io.tierstream.client.reader.MergeBudget;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
+import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Timer;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
 /** Decides how much memory one {@link PartitionMerger} may hold, and when it yields its {@link MergeBudget} to others. Confined to its event loop. */
 final class MergeTurn {
     /** From the first event that a turn passes on. Each turn decodes its first slices again. */
@@ -45,7 +46,8 @@ final class MergeTurn {
         usedBytes = byteCount;
         peakBytes = Math.max(peakBytes, byteCount);
         if (!waiting && !account.updateUsage(byteCount) && account.getGrantedBytes() < budgetBytes) {
-            demandBytes = Math.min(Math.max(Math.max(demandBytes, byteCount * 3 / 2), estimator.getAsLong()), budgetBytes);
+            demandBytes =
+                    Math.min(Math.max(Math.max(demandBytes, byteCount * 3 / 2), estimator.getAsLong()), budgetBytes);
             if (!account.tryReserve(demandBytes)) {
                 awaitTurn();
             } else if (timer == null) {

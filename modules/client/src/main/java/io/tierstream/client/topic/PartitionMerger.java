@@ -53,8 +53,8 @@ public final class PartitionMerger implements SegmentFeed.Sink {
     private final Queue<Source> sourcesByKey = new PriorityQueue<>(PartitionMerger::compareKeys);
 
     private final MergeTurn turn;
-private SegmentFrontier frontier;
-private long waitingBytes;
+    private SegmentFrontier frontier;
+    private long waitingBytes;
     private Numbering numbering;
     private long endMicros;
     private long nextOffset;
@@ -110,8 +110,8 @@ private long waitingBytes;
         this.client = partition.getClient();
         this.loop = client.getCluster().getLoop();
         this.feed = feed;
-this.progressNanos = loop.getNanos();
-this.turn = new MergeTurn(loop, client.getMergeBudget(), this::scheduleMerge);
+        this.progressNanos = loop.getNanos();
+        this.turn = new MergeTurn(loop, client.getMergeBudget(), this::scheduleMerge);
         this.listener = listener;
         this.range = partition.getRange();
         this.startOffset = startOffset;
@@ -147,10 +147,11 @@ this.turn = new MergeTurn(loop, client.getMergeBudget(), this::scheduleMerge);
             long eventBytes = estimateBytes(event);
             source.events.add(event);
             source.byteCount += eventBytes;
-            source.boundMicros = event.appendTimeMicros(); waitingBytes += eventBytes;
+            source.boundMicros = event.appendTimeMicros();
+            waitingBytes += eventBytes;
             maxReceivedMicros = Math.max(maxReceivedMicros, source.boundMicros);
         }
-        
+
         mergeEvents();
     }
 
@@ -196,16 +197,16 @@ this.turn = new MergeTurn(loop, client.getMergeBudget(), this::scheduleMerge);
         var source = new Source(segment, !range.encloses(segment.range()), offset);
         sourcesById.put(segment.segmentId(), source);
         sourcesByKey.add(source);
-        
+
         feed.startSegment(this, segment, offset);
     }
 
     private void stopSegments() {
         for (Source source : sourcesById.values()) {
             feed.stopSegment(this, source.segment.segmentId());
-            }
-waitingBytes = 0;
-turn.close();
+        }
+        waitingBytes = 0;
+        turn.close();
         sourcesById.clear();
         sourcesByKey.clear();
     }
@@ -233,7 +234,7 @@ turn.close();
         }
         if (nextOffset != previousOffset) {
             progressNanos = loop.getNanos();
-turn.recordProgress();
+            turn.recordProgress();
             if (nextOffset - savedOffset >= RecentCuts.MAX_DISTANCE / 2) {
                 saveCut();
             }
@@ -244,11 +245,11 @@ turn.recordProgress();
                     .sum();
             startNextNumbering();
         } else {
-skippedCount += limitMemory();
-requestWatermarks();
-}
+            skippedCount += limitMemory();
+            requestWatermarks();
+        }
         listener.getLeases().releaseEvents(skippedCount);
-checkCredit();
+        checkCredit();
         if (nextOffset != previousOffset && nextOffset > startOffset) {
             listener.onProgress(nextOffset);
         }
@@ -285,7 +286,6 @@ checkCredit();
 
     private void finishSource(Source source, List<SegmentInfo> successors) {
         sourcesById.remove(source.segment.segmentId());
-        
 
         frontier.finishSegment(source.segment, successors).stream()
                 .filter(frontier::isReadable)
@@ -296,49 +296,55 @@ checkCredit();
      * Over its limit, it pauses the segments that exceed an equal share of it, and discards their excess, which is read again later. Returns
      * the number of discarded events.
      */
-private int limitMemory() {
-long limitBytes = turn.computeLimitBytes(waitingBytes, () -> sourcesById.size() * sourcesById.values().stream().mapToLong(source -> source.byteCount).max().orElseThrow());
-long shareBytes = limitBytes / sourcesById.size();
-boolean exceeded = waitingBytes > limitBytes;
-int discardedCount = 0;
-for (Source source : sourcesById.values()) {
-if (limitBytes == 0 || (exceeded && source.byteCount > shareBytes)) {
-feed.stopSegment(this, source.segment.segmentId());
-source.paused = true;
-source.successors = null;
-discardedCount += discardEvents(source, shareBytes, limitBytes == 0 ? 0 : 1);
-} else if (source.paused && source.byteCount <= shareBytes / 8) {
-source.paused = false;
-feed.startSegment(this, source.segment, source.receivedOffset);
-}
-}
-return discardedCount;
-}
+    private int limitMemory() {
+        long limitBytes = turn.computeLimitBytes(
+                waitingBytes,
+                () -> sourcesById.size()
+                        * sourcesById.values().stream()
+                                .mapToLong(source -> source.byteCount)
+                                .max()
+                                .orElseThrow());
+        long shareBytes = limitBytes / sourcesById.size();
+        boolean exceeded = waitingBytes > limitBytes;
+        int discardedCount = 0;
+        for (Source source : sourcesById.values()) {
+            if (limitBytes == 0 || (exceeded && source.byteCount > shareBytes)) {
+                feed.stopSegment(this, source.segment.segmentId());
+                source.paused = true;
+                source.successors = null;
+                discardedCount += discardEvents(source, shareBytes, limitBytes == 0 ? 0 : 1);
+            } else if (source.paused && source.byteCount <= shareBytes / 8) {
+                source.paused = false;
+                feed.startSegment(this, source.segment, source.receivedOffset);
+            }
+        }
+        return discardedCount;
+    }
 
-private int discardEvents(Source source, long keptBytes, int minKeptCount) {
-int discardedCount = 0;
-for (; source.byteCount > keptBytes && source.events.size() > minKeptCount; discardedCount++) {
-Event event = source.events.removeLast();
-long eventBytes = estimateBytes(event);
-source.byteCount -= eventBytes;
-waitingBytes -= eventBytes;
-source.receivedOffset--;
-source.boundMicros = event.appendTimeMicros();
-}
-return discardedCount;
-}
+    private int discardEvents(Source source, long keptBytes, int minKeptCount) {
+        int discardedCount = 0;
+        for (; source.byteCount > keptBytes && source.events.size() > minKeptCount; discardedCount++) {
+            Event event = source.events.removeLast();
+            long eventBytes = estimateBytes(event);
+            source.byteCount -= eventBytes;
+            waitingBytes -= eventBytes;
+            source.receivedOffset--;
+            source.boundMicros = event.appendTimeMicros();
+        }
+        return discardedCount;
+    }
 
-/** Asks for the watermarks of the segments that are behind the received events. */
-private void requestWatermarks() {
-long neededMicros = endMicros == Long.MAX_VALUE ? maxReceivedMicros + 1 : endMicros;
+    /** Asks for the watermarks of the segments that are behind the received events. */
+    private void requestWatermarks() {
+        long neededMicros = endMicros == Long.MAX_VALUE ? maxReceivedMicros + 1 : endMicros;
         long waitingCount = sourcesById.values().stream()
                 .filter(source -> !source.events.isEmpty())
                 .count();
         for (Source source : sourcesById.values()) {
             if (source.successors != null || source.paused) {
-continue;
-}
-boolean othersWait = waitingCount > (source.events.isEmpty() ? 0 : 1);
+                continue;
+            }
+            boolean othersWait = waitingCount > (source.events.isEmpty() ? 0 : 1);
             if ((othersWait || endMicros != Long.MAX_VALUE)
                     && !source.watermarkRequested
                     && source.receivedOffset >= source.watermarkOffset
@@ -346,7 +352,6 @@ boolean othersWait = waitingCount > (source.events.isEmpty() ? 0 : 1);
                 requestWatermark(source, neededMicros);
             }
         }
-        
     }
 
     private void requestWatermark(Source source, long timeMicros) {
@@ -388,21 +393,23 @@ boolean othersWait = waitingCount > (source.events.isEmpty() ? 0 : 1);
 
     /** The events that wait can hold the credit that the first source needs for its next ones. */
     private void checkCredit() {
-if (waitingBytes == 0 || !listener.getLeases().holdsCredit()) {
-return;
-}
-if (!listener.hasBacklog() && (!feed.isReceiving(this, sourcesByKey.element().segment.segmentId()) || loop.getNanos() - progressNanos > MAX_CREDIT_HOLD_NANOS)) {
-listener.getLeases().returnCredit();
-} else if (!creditCheckScheduled) {
-creditCheckScheduled = true;
-loop.schedule(CREDIT_CHECK_INTERVAL_NANOS, () -> {
-creditCheckScheduled = false;
-checkCredit();
-});
-}
-}
+        if (waitingBytes == 0 || !listener.getLeases().holdsCredit()) {
+            return;
+        }
+        if (!listener.hasBacklog()
+                && (!feed.isReceiving(this, sourcesByKey.element().segment.segmentId())
+                        || loop.getNanos() - progressNanos > MAX_CREDIT_HOLD_NANOS)) {
+            listener.getLeases().returnCredit();
+        } else if (!creditCheckScheduled) {
+            creditCheckScheduled = true;
+            loop.schedule(CREDIT_CHECK_INTERVAL_NANOS, () -> {
+                creditCheckScheduled = false;
+                checkCredit();
+            });
+        }
+    }
 
-/** The events from {@link #endMicros} on have other offsets. */
+    /** The events from {@link #endMicros} on have other offsets. */
     private void startNextNumbering() {
         stopSegments();
         maxReceivedMicros = Long.MIN_VALUE;
@@ -412,7 +419,7 @@ checkCredit();
                 cut -> {
                     if (!closed) {
                         frontier = startSegments(cut);
-requestWatermarks();
+                        requestWatermarks();
                         listener.onProgress(nextOffset);
                     }
                 },

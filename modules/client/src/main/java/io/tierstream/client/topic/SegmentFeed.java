@@ -32,9 +32,8 @@ public final class SegmentFeed {
     private final ClusterClient cluster;
     private final IntFunction<Executor> workerFactory;
     private final LongConsumer memoryListener;
-    
+
     private final List<Channel> channels = new ArrayList<>();
-    
 
     /** The reader of one partition. After the end or a failure of a segment, it hears nothing more of it. */
     public interface Sink {
@@ -53,14 +52,10 @@ public final class SegmentFeed {
      * @param workerFactory returns the workers of the reader with an index
      * @param memoryListener receives each change of the bytes that the sinks hold
      */
-    public SegmentFeed(
-            ClusterClient cluster,
-            IntFunction<Executor> workerFactory,
-            LongConsumer memoryListener) {
+    public SegmentFeed(ClusterClient cluster, IntFunction<Executor> workerFactory, LongConsumer memoryListener) {
         this.cluster = cluster;
         this.workerFactory = workerFactory;
         this.memoryListener = memoryListener;
-        
     }
 
     public void startSegment(Sink sink, SegmentInfo segment, long offset) {

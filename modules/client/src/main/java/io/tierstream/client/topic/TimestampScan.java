@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * Confined to its cluster client's loop.
  */
 public final class TimestampScan implements PartitionListener {
-    
 
     private final long minMicros;
     private final long endOffset;
@@ -58,8 +57,7 @@ public final class TimestampScan implements PartitionListener {
             return;
         }
         TopicClient client = partition.getClient();
-        var feed = new SegmentFeed(
-                client.getCluster(), index -> client.createWorkers(), byteCount -> {});
+        var feed = new SegmentFeed(client.getCluster(), index -> client.createWorkers(), byteCount -> {});
         var merger = new PartitionMerger(partition, cut, cut.offset(), feed, this);
         result.whenComplete((found, error) -> {
             merger.close();

@@ -1,10 +1,10 @@
 package io.tierstream.client.topic;
 
-import io.tierstream.client.reader.MergeBudget;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.partition.PartitionClient;
+import io.tierstream.client.reader.MergeBudget;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
@@ -21,12 +21,16 @@ public final class TopicClient {
     private final PartitionClient partitions;
     private final Supplier<Executor> workerFactory;
     private final MergeBudget mergeBudget;
-private final WatermarkClient watermarks;
+    private final WatermarkClient watermarks;
     private final RecentCuts recentCuts = new RecentCuts();
 
     /** {@code workerFactory} returns the workers of one {@code SegmentReader}. */
-    public TopicClient(ClusterClient cluster, PartitionClient partitions, Supplier<Executor> workerFactory, MergeBudget mergeBudget) {
-this.mergeBudget = mergeBudget;
+    public TopicClient(
+            ClusterClient cluster,
+            PartitionClient partitions,
+            Supplier<Executor> workerFactory,
+            MergeBudget mergeBudget) {
+        this.mergeBudget = mergeBudget;
         this.cluster = cluster;
         this.partitions = partitions;
         this.workerFactory = workerFactory;
@@ -46,10 +50,10 @@ this.mergeBudget = mergeBudget;
     }
 
     MergeBudget getMergeBudget() {
-return mergeBudget;
-}
+        return mergeBudget;
+    }
 
-RecentCuts getRecentCuts() {
+    RecentCuts getRecentCuts() {
         return recentCuts;
     }
 

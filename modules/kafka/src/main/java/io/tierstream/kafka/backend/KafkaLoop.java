@@ -1,8 +1,8 @@
 package io.tierstream.kafka.backend;
 
-import io.tierstream.client.reader.MergeBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tierstream.client.reader.MergeBudget;
 import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -33,8 +33,6 @@ public final class KafkaLoop {
     private static final long MAX_POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private static final Ramp EVENT_RATE_RAMP = new Ramp(12_000, 40_000);
-
-    
 
     private final KafkaConfig config;
     private final RateMeter eventRate;
@@ -88,10 +86,10 @@ public final class KafkaLoop {
     }
 
     public MergeBudget getMergeBudget() {
-return readMemory.getMergeBudget();
-}
+        return readMemory.getMergeBudget();
+    }
 
-public ProduceMemory getProduceMemory() {
+    public ProduceMemory getProduceMemory() {
         return produceMemory;
     }
 

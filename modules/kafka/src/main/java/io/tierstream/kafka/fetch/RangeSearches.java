@@ -33,7 +33,11 @@ final class RangeSearches implements Backend.Component {
 
     private RangeSearches(Backend backend) {
         this.loop = backend.getCluster().getLoop();
-        this.client = new TopicClient(backend.getCluster(), backend.getPartitions(), backend.getLoop()::openReadShare, backend.getLoop().getMergeBudget());
+        this.client = new TopicClient(
+                backend.getCluster(),
+                backend.getPartitions(),
+                backend.getLoop()::openReadShare,
+                backend.getLoop().getMergeBudget());
     }
 
     static RangeSearches of(Backend backend) {

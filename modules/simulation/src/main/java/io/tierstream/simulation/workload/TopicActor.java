@@ -1,9 +1,9 @@
 package io.tierstream.simulation.workload;
 
-import io.tierstream.client.reader.MergeBudget;
 import io.tierstream.client.Event;
 import io.tierstream.client.partition.LayoutCache;
 import io.tierstream.client.partition.PartitionClient;
+import io.tierstream.client.reader.MergeBudget;
 import io.tierstream.client.topic.EventLeases;
 import io.tierstream.client.topic.PartitionListener;
 import io.tierstream.client.topic.PartitionMerger;
