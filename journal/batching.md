@@ -54,3 +54,29 @@ At 850,000 events/s, 40,000 reader wake-ups a second raised the p99. In phases o
 writer polls 1 ms apart too; and 23.0 with container polls 1 ms apart too. At 600,000 on disk the gain in p99 was within the noise, and the client
 took 0.9 cores less. More writer threads, pinning, `nice` and ZGC on the nodes gained nothing. A tenuring threshold of 1 cut a node's median pause
 from 6.4-7.5 to 3.6-4.4 ms. Touching the generator's heap first cut its lag p99 from 4-16 to 1.3-1.8 ms, in three runs each.
+
+## One policy
+
+The writer's round was 5.8 ms of a median of 11.7, whatever the number of writers. `BatchPolicy` replaced the level, and returns each interval itself. A request costs a container about 10 µs
+and the client about 25, wake-ups included. Each row is one run of `bench ingest` with telemetry on a quiet 32-core machine, for 10 s after 20. The last four had other parts' later changes too.
+
+| Round | Events/s, nodes | Round's p50 ms | p50, p99 ms | Server cores | Writers' loops, cores | Loopback packets/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| A level of 8 ms (`6aed3d82`) | 600,000, 3 | 5.7 | 7.3, 16.0 | 6.9 | 1.9 | 90,000 |
+| By the root of connections times containers (`52eaa276`) | 600,000, 3 | 4.2 | 6.5, 15.8 | 6.8 | 2.2 | 121,000 |
+| | 400,000, 3 | 3.7 | 5.8, 10.7 | 5.4 | 2.2 | 128,000 |
+| | 400,000, 12 | 6.4 | 9.5, 28.7 | 13.8 | 3.7 | 286,000 |
+| | 50,000, 3 | 0.4 | 3.5, 6.4 | 4.1 | 2.3 | 122,000 |
+| By the root of connections times events, and in proportion to containers beyond three (`2a667fea`) | 600,000, 3 | 2.8 | 5.9, 13.4 | 7.8 | 3.1 | 213,000 |
+| The same, with 3 loops and 3 generator threads instead of 8 and 8 | 600,000, 3 | 2.5 | 6.5, 15.1 | 6.7 | 1.9 | 180,000 |
+| The same, with 2 loops | 50,000, 3 | 0.3 | 3.3, 5.9 | 3.8 | 0.9 | 125,000 |
+| The same, with 8 loops | 400,000, 12 | 2.6 | 8.4, 36.9 | 13.3 | 4.1 | 336,000 |
+
+From the first row to the sixth, the round halved and the median fell by 1.4 ms, for about two cores. What remains at 600,000/s is 1.4 ms of waiting for the round, 0.6 in the container, 0.8 to the replica, 1.4 for the sync and 1.2 for the result.
+
+**A longer round does not make 12 nodes as cheap as three.** They took 2.5 times the server CPU with the first rule, and hardly less with the second. With rounds of 6.4 ms, the containers took 6.4 cores against 1.8, the journal 3.8 against 1.4,
+and the compilers 1.1 against 0.4. Requests are only a part of that, and each longer round is paid in latency, so loading fewer containers has to do the rest.
+The second rule still let requests grow with the root of the containers, because each one's event rate falls. The present one undoes that root; it was not measured by itself.
+
+A relay that takes a writer's one request and divides it among the nodes was rejected by arithmetic: 12 nodes that forward every millisecond send 144,000 messages a second, which is more than
+64 writers send to them directly in rounds of 6 ms, and every event would cross the network once more.

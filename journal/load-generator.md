@@ -33,3 +33,11 @@ consumer is the complete check, a retention deletes what is behind it, and the f
 A shard's writers have keys in all regions, but a reader is cheap only for a contiguous range. So a shard reads other keys than
 it writes, and cannot check counts alone. It saves its sent and received counts per key, and `combine` compares them.
 Recomputing the other shards' schedules from the seed was rejected: every shard would do the draws of all.
+
+## Threads and cache misses
+
+A thread that wakes often costs more than its events. At 50,000/s, two loops for the writers took 0.9 cores where eight took 2.3, and the p99 was 5.9 instead of 6.4 ms in runs of nearby commits.
+At 600,000/s, three loops and three generator threads saved 1.6 cores, but were two thirds busy, and the median rose by 0.6 ms. A run now has a loop and a generator thread for each 100,000 events/s.
+
+The telemetry readings are 100 MB, so each event misses the cache on about 20 lines. A burst now draws its keys first, and loads their inputs in one loop. That moved the misses and gained
+little: a thread took 2.0 µs an event in a backlog before and after, beside changes to the packing. Kafka's runs use the same generator.
