@@ -2,6 +2,7 @@ package io.tierstream.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.chunk.ChunkMetadata;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
@@ -331,8 +332,10 @@ class CatalogTest extends StoreFixture {
 
         world.runFor(COMPACTION_AGE.plusMinutes(1));
 
-        assertThat(readSlices(0)).singleElement().extracting(Slice::eventCount).isEqualTo(5);
-        assertThat(getKeys("data/")).hasSize(11).allMatch(key -> key.contains("compacted"));
+        // The shared slice stays apart from the stream's own, since only its event is new to the table.
+        assertThat(readSlices(0)).extracting(Slice::eventCount).containsExactly(1, 4);
+        assertThat(readSlices(0)).extracting(slice -> ChunkMetadata.hasNewEvents(slice.objectKey())).containsExactly(true, false);
+        assertThat(getKeys("data/")).hasSize(12).allMatch(key -> key.contains("compacted"));
     }
 
     /** A lineage mark takes its time from this bound, and a seek or truncation after that time skips the ancestors. */
