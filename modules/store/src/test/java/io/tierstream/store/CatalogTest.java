@@ -2,8 +2,8 @@ package io.tierstream.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierstream.chunk.ChunkMetadata;
 import io.netty.buffer.Unpooled;
+import io.tierstream.chunk.ChunkMetadata;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
@@ -334,7 +334,9 @@ class CatalogTest extends StoreFixture {
 
         // The shared slice stays apart from the stream's own, since only its event is new to the table.
         assertThat(readSlices(0)).extracting(Slice::eventCount).containsExactly(1, 4);
-        assertThat(readSlices(0)).extracting(slice -> ChunkMetadata.hasNewEvents(slice.objectKey())).containsExactly(true, false);
+        assertThat(readSlices(0))
+                .extracting(slice -> ChunkMetadata.hasNewEvents(slice.objectKey()))
+                .containsExactly(true, false);
         assertThat(getKeys("data/")).hasSize(12).allMatch(key -> key.contains("compacted"));
     }
 
