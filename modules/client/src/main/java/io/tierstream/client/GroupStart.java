@@ -1,11 +1,11 @@
 package io.tierstream.client;
 
-import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.GroupMessage.GroupFilter;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.schema.Since;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;

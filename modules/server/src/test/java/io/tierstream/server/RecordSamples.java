@@ -1,8 +1,8 @@
 package io.tierstream.server;
 
 import io.tierstream.protocol.codec.RecordCodec;
-import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.schema.Since;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;

@@ -1,9 +1,9 @@
 package io.tierstream.controller.state;
 
-import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.message.ClockMessage;
 import io.tierstream.protocol.message.ClockMessage.ClusterTime;
 import io.tierstream.protocol.model.AppendTimeBound;
+import io.tierstream.protocol.schema.Since;
 import java.util.List;
 
 /**

@@ -1,7 +1,5 @@
 package io.tierstream.controller.state;
 
-import io.tierstream.protocol.codec.Since;
-import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.message.ClockMessage.ClusterTime;
 import io.tierstream.protocol.message.ControllerMessage.Extents;
 import io.tierstream.protocol.message.RestoreMessage.AddRestoredStream;
@@ -20,6 +18,8 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.TokenTable;
 import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.model.TopicOptions;
+import io.tierstream.protocol.schema.Since;
+import io.tierstream.protocol.schema.TypeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

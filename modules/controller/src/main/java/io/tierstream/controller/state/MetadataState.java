@@ -1,6 +1,5 @@
 package io.tierstream.controller.state;
 
-import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.message.ControllerMessage.SessionEpoch;
 import io.tierstream.protocol.message.ControllerMessage.StatePosition;
 import io.tierstream.protocol.message.Message;
@@ -18,6 +17,7 @@ import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.TokenInfo;
 import io.tierstream.protocol.model.TokenTable;
+import io.tierstream.protocol.schema.Since;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;

@@ -2,12 +2,12 @@ package io.tierstream.controller.state;
 
 import static io.tierstream.protocol.runtime.Invariants.checkInvariant;
 
-import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.schema.Since;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

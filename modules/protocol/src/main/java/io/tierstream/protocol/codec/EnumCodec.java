@@ -1,5 +1,7 @@
 package io.tierstream.protocol.codec;
 
+import io.tierstream.protocol.schema.Since;
+import io.tierstream.protocol.schema.TypeId;
 import java.lang.reflect.Field;
 import java.util.HashMap;
 import java.util.Map;

@@ -2,12 +2,12 @@ package io.tierstream.protocol.message;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.CompressedPayload;
-import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.AppendTimes;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.protocol.schema.TypeId;
 import java.util.List;
 
 /**

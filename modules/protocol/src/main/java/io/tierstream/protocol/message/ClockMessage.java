@@ -1,7 +1,7 @@
 package io.tierstream.protocol.message;
 
-import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.AppendTimeBound;
+import io.tierstream.protocol.schema.TypeId;
 import org.jspecify.annotations.Nullable;
 
 /** The <i>cluster time</i>, which the controller keeps, and stores stamp events with. */

@@ -1,7 +1,5 @@
 package io.tierstream.protocol.message;
 
-import io.tierstream.protocol.codec.Since;
-import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
@@ -18,6 +16,8 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.protocol.model.WorkReport;
+import io.tierstream.protocol.schema.Since;
+import io.tierstream.protocol.schema.TypeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

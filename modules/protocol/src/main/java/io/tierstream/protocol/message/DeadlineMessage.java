@@ -1,6 +1,6 @@
 package io.tierstream.protocol.message;
 
-import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.schema.TypeId;
 import java.util.Set;
 
 /**

@@ -1,7 +1,7 @@
 package io.tierstream.protocol.message;
 
-import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.schema.TypeId;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,5 @@
 package io.tierstream.protocol.message;
 
-import io.tierstream.protocol.codec.Since;
-import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.AncestorEnds;
 import io.tierstream.protocol.model.Bytes;
@@ -11,6 +9,8 @@ import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.schema.Since;
+import io.tierstream.protocol.schema.TypeId;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.tierstream.protocol.message;
 
-import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.schema.TypeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.tierstream.protocol.message;
 
-import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.schema.TypeId;
 
 /**
  * A wire message, encoded by {@code RecordCodec}. Type ids: 1-9 here and deadlines, 10-19 append, 20-39 read, 40-69 journal, 70-99

@@ -1,6 +1,6 @@
 package io.tierstream.protocol.message;
 
-import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.schema.TypeId;
 import java.util.List;
 
 /** The monitoring of a container. It answers at once, without a commit, so that it also answers when it cannot commit. */

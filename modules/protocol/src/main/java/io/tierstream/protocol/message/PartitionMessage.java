@@ -1,10 +1,10 @@
 package io.tierstream.protocol.message;
 
-import io.tierstream.protocol.codec.InProcess;
-import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.protocol.schema.InProcess;
+import io.tierstream.protocol.schema.TypeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package io.tierstream.protocol.message;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.EventTimeRanges;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.schema.TypeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package io.tierstream.protocol.message;
 
-import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Permission;
 import io.tierstream.protocol.model.Token;
 import io.tierstream.protocol.model.TokenInfo;
 import io.tierstream.protocol.model.TokenTable;
+import io.tierstream.protocol.schema.TypeId;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

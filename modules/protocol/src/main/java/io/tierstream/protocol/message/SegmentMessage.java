@@ -1,6 +1,5 @@
 package io.tierstream.protocol.message;
 
-import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.CheckpointSpace;
 import io.tierstream.protocol.model.FutureEventTimes;
@@ -11,6 +10,7 @@ import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TopicCounts;
 import io.tierstream.protocol.model.WriterEntry;
+import io.tierstream.protocol.schema.TypeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

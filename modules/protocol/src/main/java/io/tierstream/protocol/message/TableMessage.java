@@ -1,7 +1,7 @@
 package io.tierstream.protocol.message;
 
-import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.schema.TypeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.tierstream.protocol.model;
 
 import io.tierstream.protocol.codec.RecordCodec;
-import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.schema.TypeId;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.tierstream.protocol.model;
 
-import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.schema.TypeId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;

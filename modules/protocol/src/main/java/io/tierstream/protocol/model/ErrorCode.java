@@ -1,6 +1,6 @@
 package io.tierstream.protocol.model;
 
-import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.schema.TypeId;
 
 /** The cause of a failure. */
 public enum ErrorCode {

@@ -1,6 +1,6 @@
 package io.tierstream.protocol.model;
 
-import io.tierstream.protocol.codec.Since;
+import io.tierstream.protocol.schema.Since;
 
 /**
  * Bounds on those events of a partition whose event time is more than {@link #USUAL_LEAD_MICROS} after their append time.

@@ -1,7 +1,7 @@
 package io.tierstream.protocol.model;
 
-import io.tierstream.protocol.codec.Since;
-import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.schema.Since;
+import io.tierstream.protocol.schema.TypeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.tierstream.protocol.model;
 
-import io.tierstream.protocol.codec.Since;
+import io.tierstream.protocol.schema.Since;
 import java.util.List;
 
 /**

@@ -1,6 +1,6 @@
 package io.tierstream.protocol.model;
 
-import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.schema.TypeId;
 
 /**
  * The kinds of {@link Problem}. Users see the names in lower case, and {@code docs/monitoring.md} explains each. Encoded by

@@ -1,7 +1,7 @@
 package io.tierstream.protocol.model;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.schema.TypeId;
 
 /**
  * Maps an event key to the routing bytes whose ranges segments cover. A null key routes as the empty key. The mapping is

@@ -1,6 +1,6 @@
 package io.tierstream.protocol.model;
 
-import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.schema.TypeId;
 
 /** How tiering stores the values of a stream. Stream readers get the same bytes from both. */
 public enum Storage {

@@ -2,7 +2,6 @@ package io.tierstream.protocol.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.RecordCodec;
-import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.codec.UnknownValueException;
 import io.tierstream.protocol.codec.Varints;
 import io.tierstream.protocol.message.Message;
@@ -12,6 +11,7 @@ import io.tierstream.protocol.message.Message.Response;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.schema.TypeId;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -3,6 +3,7 @@ package io.tierstream.protocol.codec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.schema.InProcess;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;

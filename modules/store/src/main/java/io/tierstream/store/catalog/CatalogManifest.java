@@ -1,9 +1,9 @@
 package io.tierstream.store.catalog;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.runtime.Completions;
+import io.tierstream.protocol.schema.Since;
 import io.tierstream.store.index.BucketClient;
 import io.tierstream.store.index.FrameCodec;
 import io.tierstream.store.index.Tasks;

@@ -1,6 +1,6 @@
 package io.tierstream.store.index;
 
-import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.schema.TypeId;
 
 /** The sort key of an {@link IndexEntry}. The components that its kind does not use are 0 or empty. */
 public record IndexKey(Kind kind, long streamId, long segmentId, long endOffset, String objectKey)

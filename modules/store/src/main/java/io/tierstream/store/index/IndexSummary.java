@@ -1,7 +1,7 @@
 package io.tierstream.store.index;
 
-import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.model.EventTimeRanges;
+import io.tierstream.protocol.schema.Since;
 import org.jspecify.annotations.Nullable;
 
 /**

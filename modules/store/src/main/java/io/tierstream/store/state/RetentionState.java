@@ -1,6 +1,5 @@
 package io.tierstream.store.state;
 
-import io.tierstream.protocol.codec.Since;
 import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
 import io.tierstream.protocol.message.SegmentMessage.StreamTotals;
 import io.tierstream.protocol.model.ErrorCode;
@@ -9,6 +8,7 @@ import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.schema.Since;
 import io.tierstream.store.state.RetentionRecord.SuccessorsReplaced;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,6 @@
 package io.tierstream.store.state;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.message.SegmentMessage.SegmentUsage;
@@ -17,6 +16,7 @@ import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TopicCounts;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.protocol.schema.TypeId;
 import io.tierstream.store.state.StoreRecord.SavedWriterEntries;
 import io.tierstream.store.state.StoreRecord.SegmentSnapshot;
 import io.tierstream.store.state.StoreRecord.TieredPrefix;

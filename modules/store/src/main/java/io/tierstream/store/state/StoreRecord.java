@@ -1,7 +1,5 @@
 package io.tierstream.store.state;
 
-import io.tierstream.protocol.codec.Since;
-import io.tierstream.protocol.codec.TypeId;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.IcebergMessage.AcknowledgeChanges;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChange;
@@ -15,6 +13,8 @@ import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TopicCounts;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.protocol.schema.Since;
+import io.tierstream.protocol.schema.TypeId;
 import io.tierstream.store.index.IndexEntry;
 import io.tierstream.store.index.IndexEntry.ObjectEntry;
 import io.tierstream.store.index.PageReference;

@@ -1,4 +1,4 @@
-package io.tierstream.protocol.codec;
+package io.tierstream.protocol.schema;
 
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
