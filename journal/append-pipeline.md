@@ -40,7 +40,12 @@ An entry whose values save less than its dictionaries take, about two events, is
 | Touch the writer slots of a request in a first pass | 50 ns less. An earlier attempt lost on real nodes ([ingest-cpu.md](ingest-cpu.md)), so it was not kept. |
 
 The guess that the deduplication state needed a new layout was wrong: its cache miss is 11 to 15% of the Java time, or about 0.1 µs. What remains is flat.
-A request allocates about 500 bytes. A checkpoint of 6,400 writer entries allocates 3.2 MB and takes 4 ms, in pages of 1,024 entries.
+A request allocates about 500 bytes. Checkpoints then caused most of the allocation, since each writer entry became five objects. Packing
+the entries from their slots took a checkpoint of 6,400 from 3.2 MB and 4.4 to 7.7 ms to 1.4 MB and 2.7 to 3.4 ms, in pages of 1,024.
+
+On a quiet 32-core machine, with these changes but that one, and with the writer's and the journal's of the same time, the container loops and
+their side threads took 3.8 cores at 1,600,000 events/s (2.4 µs for each), 4.8 at 1,200,000 and 3.9 at 600,000. These are single runs. The cost
+hardly depends on the event rate: socket calls for requests and results decide it, so the next gain is in fewer requests, not in this code.
 
 ## Compact blocks
 
@@ -50,7 +55,7 @@ A request allocates about 500 bytes. A checkpoint of 6,400 writer entries alloca
 | Encode only the journal's copy, when the entry is cut | Chosen. 244 bytes become 193, for about 100 ns. Format 3's entries and all readers of blocks are unchanged. |
 
 The offsets of a segment within an entry are implied, and a key states only what differs from the segment's previous one. Entries with a mean event above
-640 bytes are not compacted, since the copy would cost more than the saved bytes; that limit is an estimate.
+640 bytes are not compacted, since the copy would cost more than the saved bytes; that limit is an estimate. The effect on a whole cluster's latency and CPU was not measured.
 
 ## The cut
 
@@ -59,6 +64,8 @@ interval of `BatchPolicy`, while fewer than eight are uncommitted. Its effect on
 
 ## Not done
 
+- **Rare steps still block a loop.** On the quiet machine, chunk listings and completions of bucket requests took 4 to 18 ms, once or twice a second in the
+  cluster. An index search visits cached pages without yielding.
 - **Plain values make a backlog dearer.** Until a writer has a dictionary, the container decompresses its requests and compresses the entries, which was a third of
   a saturated loop in a profile of a cold start. Skipping that on a busy loop would quadruple the disk writes, and was not tried.
 - **One round trip for idempotent Kafka producers on an ordered stream.** The two other round trips bind a batch's checksum to its sequences before
