@@ -93,7 +93,7 @@ class FormatSampleTest {
 
             assertSequencesPassed(
                     cluster,
-                    hasFingerprints(version),
+                    true,
                     SampleCluster.MAIN_STREAM,
                     List.of(writer -> writer.appendWithSequence(0, "key-1".getBytes(UTF_8), null)));
             cluster.admin.flushStream(SampleCluster.MAIN_STREAM);
@@ -167,7 +167,7 @@ class FormatSampleTest {
             for (var stream : cluster.admin.listStreams()) {
                 assertSequencesPassed(
                         cluster,
-                        hasFingerprints(version) && !stream.name().equals("truncated"), // That one had these events.
+                        !hasFingerprints(version) || !stream.name().equals("truncated"), // That one had these events.
                         stream.name(),
                         IntStream.range(0, 4)
                                 .<Consumer<EventWriter>>mapToObj(index -> writer -> writer.appendWithSequence(
@@ -272,7 +272,7 @@ class FormatSampleTest {
         }
     }
 
-    /** Without them, any event under a passed sequence counts as a duplicate. */
+    /** Without them, the resend of a truncated event cannot be verified. */
     private static boolean hasFingerprints(Path version) {
         return getVersionNumber(version) >= 4;
     }

@@ -4,18 +4,24 @@ import static io.tierstream.server.FormatSampleWriter.createValue;
 import static io.tierstream.server.SampleCluster.MAIN_STREAM;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.client.Event;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.TierstreamClient;
 import io.tierstream.client.WriterOptions;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Permission;
+import io.tierstream.protocol.model.Right;
+import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.netty.LoopbackPorts;
-import io.tierstream.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class UpgradedSequenceTest {
     private static final String TRUNCATED_STREAM = "truncated";
+    private static final WriterOptions WRITER_OPTIONS = WriterOptions.DEFAULT.withCallerSequences(SampleCluster.WRITER_ID);
     private static final byte[] KEY = "key-0".getBytes(UTF_8);
     private static final byte[] NEW_VALUE = "new value".getBytes(UTF_8);
 
@@ -35,58 +42,105 @@ class UpgradedSequenceTest {
 
     private static final int TIERED_VALUE_BYTES = 100_000;
 
+    private static final int FIRST_MAIN_SEQUENCE = 4;
+
     @TempDir
     Path directory;
 
-    /** Each pair is a correct resend and a reuse that no stored state tells apart. A new writer id avoids the limit. */
+    /** No stored state tells this reuse from the correct resend. A new writer id avoids the limit. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
-    void countsAnUndecidableEventAsADuplicate(int version) throws IOException {
-        byte[] truncatedKey = "key-1".getBytes(UTF_8);
-        byte[] truncatedValue = createValue(1, 10);
+    void countsAStoredKeyAndValueAsADuplicateOnlyUnderAPassedSequence(int version) throws IOException {
         byte[] tieredValue = createValue(TIERED_SEQUENCE, TIERED_VALUE_BYTES);
         try (SampleCluster cluster = startCluster(version)) {
-            List<String> storedEvents = cluster.describeEvents();
-            assertThat(countEvents(cluster, TRUNCATED_STREAM, truncatedKey, truncatedValue))
-                    .isZero();
             assertThat(countEvents(cluster, MAIN_STREAM, KEY, tieredValue)).isOne();
 
-            assertThat(appendEvent(cluster, TRUNCATED_STREAM, 1, truncatedKey, truncatedValue))
-                    .isOne();
-            assertThat(appendEvent(cluster, TRUNCATED_STREAM, 1, truncatedKey, NEW_VALUE))
-                    .isOne();
+            try (EventWriter writer = cluster.client.createWriter(MAIN_STREAM, WRITER_OPTIONS)) {
+                for (long sequence : List.of(TIERED_SEQUENCE, TIERED_SEQUENCE + 4, 1_000_000)) {
+                    writer.appendWithSequence(sequence, KEY, tieredValue);
+                }
+                writer.flush();
+                assertThat(writer.getDuplicateCount()).isEqualTo(2);
+            }
 
-            assertThat(appendEvent(cluster, MAIN_STREAM, TIERED_SEQUENCE, KEY, tieredValue))
-                    .isOne();
-            assertThat(appendEvent(cluster, MAIN_STREAM, TIERED_SEQUENCE + 4, KEY, tieredValue))
-                    .isOne();
+            assertThat(countEvents(cluster, MAIN_STREAM, KEY, tieredValue)).isEqualTo(2);
+        }
+    }
+
+    /** The input has tiered and untiered events in several segments, null keys and null values. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void deduplicatesTheResendOfAllRetainedEvents(int version) throws IOException {
+        try (SampleCluster cluster = startCluster(version)) {
+            List<String> storedEvents = cluster.describeEvents();
+            List<Event> events = readEvents(cluster, MAIN_STREAM);
+
+            try (EventWriter writer = cluster.client.createWriter(MAIN_STREAM, WRITER_OPTIONS)) {
+                long sequence = FIRST_MAIN_SEQUENCE;
+                for (Event event : events.stream()
+                        .sorted(Comparator.comparingLong(Event::appendTimeMicros))
+                        .toList()) {
+                    // The first sequence of format 3 has a digest, and the read order is not the order of the calls.
+                    writer.appendWithSequence(++sequence, event.key(), event.value());
+                }
+                writer.flush();
+                assertThat(writer.getDuplicateCount()).isEqualTo(events.size());
+            }
+
+            assertThat(cluster.describeEvents()).isEqualTo(storedEvents);
+        }
+    }
+
+    /** The resend of a truncated event is refused too, since nothing tells it from a new event. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void refusesAKeyAndValueThatTheStreamDoesNotHave(int version) throws IOException {
+        byte[] otherKey = "key-1".getBytes(UTF_8);
+        try (SampleCluster cluster = startCluster(version)) {
+            List<String> storedEvents = cluster.describeEvents();
+
+            assertRefused(cluster, MAIN_STREAM, TIERED_SEQUENCE, KEY, NEW_VALUE);
+            assertRefused(
+                    cluster, MAIN_STREAM, TIERED_SEQUENCE, otherKey, createValue(TIERED_SEQUENCE, TIERED_VALUE_BYTES));
+            assertRefused(cluster, TRUNCATED_STREAM, 1, otherKey, NEW_VALUE);
+            assertRefused(cluster, TRUNCATED_STREAM, 1, otherKey, createValue(1, 10));
 
             assertThat(cluster.describeEvents()).isEqualTo(storedEvents);
             try (EventWriter writer = cluster.client.createWriter(
                     TRUNCATED_STREAM, WriterOptions.DEFAULT.withCallerSequences("new-id"))) {
-                writer.appendWithSequence(1, truncatedKey, NEW_VALUE).join();
+                writer.appendWithSequence(1, otherKey, NEW_VALUE).join();
             }
-            assertThat(countEvents(cluster, TRUNCATED_STREAM, truncatedKey, NEW_VALUE))
+            assertThat(countEvents(cluster, TRUNCATED_STREAM, otherKey, NEW_VALUE))
                     .isOne();
         }
     }
 
-    /** The stream retains every event and the token may read it, so the absence of the value proves that the event is no resend. */
     @Test
-    @ExpectedFailure(bug = "upgraded-sequence-drops-new-event", message = "stored events with the acknowledged value")
-    void storesOrRefusesAValueThatTheStreamHasNeverHad() throws IOException {
+    void refusesAResendWithoutTheReadRightAndStoresALaterSequence() throws IOException {
         try (SampleCluster cluster = startCluster(3)) {
-            Throwable refusal =
-                    catchThrowable(() -> appendEvent(cluster, MAIN_STREAM, TIERED_SEQUENCE, KEY, NEW_VALUE));
+            // Only this principal shares the samples' writer id.
+            TierstreamClient client = cluster.secured.connectClient(
+                    cluster.secured.createToken("admin", new Permission(Right.APPEND, MAIN_STREAM)));
+            byte[] tieredValue = createValue(TIERED_SEQUENCE, TIERED_VALUE_BYTES);
 
-            if (refusal == null) {
-                assertThat(countEvents(cluster, MAIN_STREAM, KEY, NEW_VALUE))
-                        .as("stored events with the acknowledged value")
-                        .isOne();
-            } else {
-                assertThat(refusal).hasMessageContaining("has already passed sequence=");
-            }
+            assertThatThrownBy(() -> appendEvent(client, MAIN_STREAM, TIERED_SEQUENCE, KEY, tieredValue))
+                    .isInstanceOfSatisfying(
+                            TierstreamException.class,
+                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED))
+                    .hasMessageContainingAll("has already passed sequence=" + TIERED_SEQUENCE, "read right");
+
+            appendEvent(client, MAIN_STREAM, 1_000_000, KEY, NEW_VALUE);
+            assertThat(countEvents(cluster, MAIN_STREAM, KEY, NEW_VALUE)).isOne();
         }
+    }
+
+    private static void assertRefused(
+            SampleCluster cluster, String streamName, long sequence, byte[] key, byte[] value) {
+        assertThatThrownBy(() -> appendEvent(cluster.client, streamName, sequence, key, value))
+                .isInstanceOfSatisfying(
+                        TierstreamException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.SEQUENCE_REUSED))
+                .hasMessageContainingAll("has already passed sequence=" + sequence, "new writer id");
     }
 
     private SampleCluster startCluster(int version) throws IOException {
@@ -95,26 +149,27 @@ class UpgradedSequenceTest {
         return new SampleCluster(directory, LoopbackPorts.reserveRange(InProcessCluster.PORT_COUNT + 1));
     }
 
-    /** Appends in a new session of the samples' writer id, and returns its duplicate count. */
-    private static long appendEvent(SampleCluster cluster, String streamName, long sequence, byte[] key, byte[] value) {
-        try (EventWriter writer = cluster.client.createWriter(
-                streamName, WriterOptions.DEFAULT.withCallerSequences(SampleCluster.WRITER_ID))) {
-            writer.appendWithSequence(sequence, key, value).join();
-            return writer.getDuplicateCount();
+    /** Appends in a new session of the samples' writer id. */
+    private static void appendEvent(
+            TierstreamClient client, String streamName, long sequence, byte[] key, byte[] value) {
+        try (EventWriter writer = client.createWriter(streamName, WRITER_OPTIONS)) {
+            writer.appendWithSequence(sequence, key, value);
         }
     }
 
-    private static int countEvents(SampleCluster cluster, String streamName, byte[] key, byte[] value) {
-        int eventCount = 0;
+    private static long countEvents(SampleCluster cluster, String streamName, byte[] key, byte[] value) {
+        return readEvents(cluster, streamName).stream()
+                .filter(event -> Arrays.equals(event.key(), key) && Arrays.equals(event.value(), value))
+                .count();
+    }
+
+    private static List<Event> readEvents(SampleCluster cluster, String streamName) {
+        List<Event> events = new ArrayList<>();
         try (var reader = cluster.client.createReader(streamName, ReaderOptions.DEFAULT)) {
             while (!reader.isEndOfStream()) {
-                for (Event event : reader.poll(Duration.ofSeconds(1))) {
-                    if (Arrays.equals(event.key(), key) && Arrays.equals(event.value(), value)) {
-                        eventCount++;
-                    }
-                }
+                events.addAll(reader.poll(Duration.ofSeconds(1)));
             }
         }
-        return eventCount;
+        return events;
     }
 }

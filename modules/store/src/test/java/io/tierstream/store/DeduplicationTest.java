@@ -100,7 +100,7 @@ class DeduplicationTest extends StoreFixture {
     }
 
     @Test
-    void acceptsAResendOfEventsFromBeforeFingerprintsAfterLaterSessions() {
+    void refusesEventsFromBeforeFingerprintsUnverifiedAfterLaterSessions() {
         inheritDigestOfFormat3();
         openFingerprintedWriter(2).append(UPGRADED.segmentId(), "a:2");
         openFingerprintedWriter(3).append(UPGRADED.segmentId(), "a:3");
@@ -108,9 +108,11 @@ class DeduplicationTest extends StoreFixture {
         TestConnection resend = openFingerprintedWriter(4);
 
         assertThat(resend.append(LEFT.segmentId(), "a:00")).isEqualTo(ErrorCode.SEQUENCE_REUSED);
-        assertThat(resend.append(LEFT.segmentId(), "a:0", "a:1")).isNull();
-        assertThat(resend.getDuplicateCount()).isEqualTo(2);
+        assertThat(resend.append(LEFT.segmentId(), "a:0", "a:1", "a:2")).isEqualTo(ErrorCode.DUPLICATE_UNVERIFIED);
+        assertThat(resend.getRefusals().getLast().unverifiedSequences()).containsExactly(0L, 1L);
+        assertThat(resend.getRefusals().getLast().fingerprinted()).isFalse();
         assertThat(resend.append(LEFT.segmentId(), "a:2")).isEqualTo(ErrorCode.DUPLICATE_UNVERIFIED);
+        assertThat(resend.getRefusals().getLast().fingerprinted()).isTrue();
     }
 
     /** Activates {@link #UPGRADED} with an entry up to sequence 1, and the digest that format 3 took of the event {@code a:0}. */

@@ -138,6 +138,10 @@ public final class StreamReader {
                         .thenApply(tail -> startReader.apply(start, tail)));
     }
 
+    public long getStreamId() {
+        return stream.streamId();
+    }
+
     /** Returns the cut that follows the batches that the listener has released, and the unselected events after them. */
     public GroupStart.Cut getCut() {
         segments.reportPositions();

@@ -483,7 +483,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         if (failure.code() == ErrorCode.SEGMENT_SEALED) {
             queue.getWriter().handleSealedSegment(queue, refusal.successors());
         } else if (!refusal.unverifiedSequences().isEmpty()) {
-            queue.onUnverified(failure, refusal.unverifiedSequences());
+            queue.onUnverified(failure, refusal.unverifiedSequences(), refusal.fingerprinted());
         } else if (failure.code() == ErrorCode.BATCH_EXPIRED
                 && queue.getWriter().getSession().isAnonymous()
                 && (queue.getWriter().isDeliveryTimeoutDisabled() || !queue.hasEventsInDoubt())) {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Looks up the fingerprints of the events of one queue, after its segment has refused some as used by an earlier session. The
  * events that a container has stored are acknowledged as duplicates. If no container has the first refused one, its sequence is
- * reused, and the writer fails. Confined to its event loop.
+ * reused, and the writer fails. Sequences from before format 4 have no fingerprints, and go to a {@link ContentSearch}. Confined to
+ * its event loop.
  */
 final class DuplicateVerifier {
     /** Bounds the time for which fingerprinting stops the loop. */
@@ -41,16 +42,86 @@ final class DuplicateVerifier {
     /** The window of the last match, or 0. */
     private long lastMatchWindowNumber;
 
+    /** The append time from which the next content search reads first. */
+    private long searchStartMicros;
+
     DuplicateVerifier(ClusterClient cluster, long streamId, SegmentQueue queue) {
         this.cluster = cluster;
         this.streamId = streamId;
         this.queue = queue;
         this.lastMatchContainerId = queue.getSegment().containerId();
+        this.searchStartMicros = cluster.getLoop().getWallTimeMicros();
     }
 
     /** {@code refusedSequences} are of events in the queue, in order. The queue sends nothing until it gets the result. */
-    void verifyEvents(List<Long> refusedSequences) {
-        new Search(selectEvents(refusedSequences)).start();
+    void verifyEvents(List<Long> refusedSequences, boolean fingerprinted) {
+        List<PendingEvent> events = selectEvents(refusedSequences);
+        if (fingerprinted) {
+            new Search(events).start();
+            return;
+        }
+        // Any other event is new, even if the stream has its key and value.
+        events.removeIf(event -> Collections.binarySearch(refusedSequences, event.sequence) < 0);
+        searchContents(events);
+    }
+
+    /** Reading counts as no progress of the queue, so the delivery timeout bounds the search. */
+    private void searchContents(List<PendingEvent> events) {
+        if (queue.isSuperseded()) {
+            return;
+        }
+        ContentSearch search = queue.getWriter().getContentSearch();
+        if (search == null) {
+            acknowledgeDuplicates(events);
+            return;
+        }
+        queue.onLookupFailed(new Failure(
+                ErrorCode.DUPLICATE_UNVERIFIED, describeContentSearch(events.get(0), "the read has not finished")));
+        List<ContentSearch.Content> contents = events.stream()
+                .map(event -> ContentSearch.Content.ofRecord(event.copyPlainRecord()))
+                .toList();
+        Futures.handleOutcome(
+                cluster.getLoop(),
+                search.findContents(contents, searchStartMicros),
+                result -> handleContentResult(events, result),
+                error -> handleContentError(events, error));
+    }
+
+    private void handleContentResult(List<PendingEvent> events, ContentSearch.Result result) {
+        if (queue.isSuperseded()) {
+            return;
+        }
+        if (result.missingIndex() < 0) {
+            searchStartMicros = result.earliestMatchMicros();
+            acknowledgeDuplicates(events);
+        } else {
+            String message = describeContentSearch(events.get(result.missingIndex()), "no retained event has them");
+            queue.getWriter().abort(new TierstreamException(ErrorCode.SEQUENCE_REUSED, message));
+        }
+    }
+
+    private void handleContentError(List<PendingEvent> events, TierstreamException error) {
+        if (queue.isSuperseded()) {
+            return;
+        }
+        if (error.isRetryable()) {
+            cluster.getLoop().schedule(RETRY_DELAY_NANOS, () -> searchContents(events));
+        } else {
+            String message = describeContentSearch(events.get(0), "the read failed: " + error.getMessage());
+            queue.getWriter().abort(new TierstreamException(error.getCode(), message, error));
+        }
+    }
+
+    private void acknowledgeDuplicates(List<PendingEvent> events) {
+        events.forEach(event -> event.verifiedDuplicate = true);
+        queue.onDuplicatesVerified(events.get(0));
+    }
+
+    private String describeContentSearch(PendingEvent event, String outcome) {
+        return ("writerId=%s has already passed sequence=%d before the upgrade to format 4, so a resend needs a read of the"
+                        + " stream to find its key and value, and %s; continue after the id's last sequence, or use a new"
+                        + " writer id for new input")
+                .formatted(queue.getWriter().getSession().writerId(), event.sequence, outcome);
     }
 
     /** Later events are likely duplicates too. One in doubt is left out unless refused, since this session may have stored it. */

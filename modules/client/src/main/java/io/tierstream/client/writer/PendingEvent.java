@@ -41,7 +41,7 @@ final class PendingEvent {
     /** Whether the event was sent in a batch whose result is unknown, and so may be stored. */
     boolean inDoubt;
 
-    /** Whether a container has the event's fingerprint. */
+    /** Whether a {@link DuplicateVerifier} has found the event. */
     boolean verifiedDuplicate;
 
     /** The account that was charged for the event, if any. */

@@ -342,7 +342,7 @@ final class SegmentQueue {
     }
 
     /** Handles the refusal of {@code sequences} as passed by an earlier session: sends nothing until the first is verified. */
-    void onUnverified(Failure refusal, List<Long> sequences) {
+    void onUnverified(Failure refusal, List<Long> sequences, boolean fingerprinted) {
         markStalled();
         lastRefusal = refusal;
         startAttempt();
@@ -351,7 +351,7 @@ final class SegmentQueue {
         if (verifier == null) {
             verifier = writer.createVerifier(this);
         }
-        verifier.verifyEvents(sequences);
+        verifier.verifyEvents(sequences, fingerprinted);
     }
 
     /** Notes that a container has searched a further part of its history. */

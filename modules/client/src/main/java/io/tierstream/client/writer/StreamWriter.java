@@ -59,6 +59,8 @@ public final class StreamWriter {
     private boolean deliveryTimeoutDisabled;
     private boolean withdrawalEnabled;
     private boolean selfThrottled;
+    private boolean contentSearchDisabled;
+    private @Nullable ContentSearch contentSearch;
     private long throttleEndNanos;
     private final int handle;
     private final EventRouter router;
@@ -160,6 +162,20 @@ public final class StreamWriter {
     /** Makes a quota admit this writer's events at once. The caller appends none while {@link #isThrottled}. Precedes the first append. */
     public void enableSelfThrottling() {
         selfThrottled = true;
+    }
+
+    /** Declares that the caller has checked that a sequence from before format 4 always names the same event. */
+    public void disableContentSearch() {
+        contentSearchDisabled = true;
+    }
+
+    /** Returns null if the search is disabled. */
+    @Nullable
+    ContentSearch getContentSearch() {
+        if (contentSearch == null && !contentSearchDisabled) {
+            contentSearch = new ContentSearch(cluster, stream);
+        }
+        return contentSearch;
     }
 
     long getStreamId() {
@@ -275,6 +291,9 @@ public final class StreamWriter {
         failure = error;
         if (deliveryTimer != null) {
             deliveryTimer.cancel();
+        }
+        if (contentSearch != null) {
+            contentSearch.close();
         }
         List<PendingEvent> events = removeQueues(List.copyOf(queues.values()));
         channels.releaseHandle(handle);

@@ -47,6 +47,9 @@ final class KeyedSession implements ProducerSession {
     KeyedSession(StreamWriter writer, ProducerProgress progress) {
         writer.makeDeliveryTimeoutAbsolute(); // The producer's repeat adds no duplicate.
         writer.enableSelfThrottling(); // See QuotaWait.
+        if (progress.hasReservedAllBatches()) {
+            writer.disableContentSearch(); // A producer need not have the read right.
+        }
         this.writer = writer;
         this.progress = progress;
         this.nextSequence = progress.getStoredEndSequence();

@@ -138,6 +138,11 @@ public final class ProducerProgress {
                         key.producerId(), key.partition(), incarnation == 0 ? "" : "-" + Long.toHexString(incarnation));
     }
 
+    /** Returns whether each batch under the native writer id was reserved before it was sent, unlike those of format version 1. */
+    boolean hasReservedAllBatches() {
+        return incarnation != 0;
+    }
+
     /** Returns the sequence before which every reserved batch of its epoch is stored or skipped. */
     long getStoredEndSequence() {
         return storedEndSequence;

@@ -125,10 +125,11 @@ public sealed interface AppendMessage extends Message {
      * @param successors for {@code SEGMENT_SEALED}, all segments created by the scaling operation, which together cover
      *     exactly the ranges of all its parents. Otherwise empty, as it is once a result holds several MiB of them.
      * @param unverifiedSequences for {@code DUPLICATE_UNVERIFIED}, those that an earlier session has passed; otherwise empty
+     * @param fingerprinted whether those have fingerprints. Of a batch with both kinds, only the kind of the first is listed.
      */
-    record Refusal(long batchNumber, Failure failure, List<SegmentInfo> successors, List<Long> unverifiedSequences) {
+    record Refusal(long batchNumber, Failure failure, List<SegmentInfo> successors, List<Long> unverifiedSequences, boolean fingerprinted) {
         public Refusal(long batchNumber, Failure failure, List<SegmentInfo> successors) {
-            this(batchNumber, failure, successors, List.of());
+            this(batchNumber, failure, successors, List.of(), false);
         }
     }
 

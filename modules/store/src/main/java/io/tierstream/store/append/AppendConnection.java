@@ -154,9 +154,9 @@ public final class AppendConnection implements InputGate.Input {
         refusals = concatenate(refusals, List.of(new Refusal(batchCount++, failure, successors)));
     }
 
-    void refuseUnverifiedBatch(List<Long> sequences) {
+    void refuseUnverifiedBatch(List<Long> sequences, boolean fingerprinted) {
         refusals =
-                concatenate(refusals, List.of(new Refusal(batchCount++, DUPLICATE_UNVERIFIED, List.of(), sequences)));
+                concatenate(refusals, List.of(new Refusal(batchCount++, DUPLICATE_UNVERIFIED, List.of(), sequences, fingerprinted)));
     }
 
     /** Asks for a {@link SegmentReady} once the segment is active. */

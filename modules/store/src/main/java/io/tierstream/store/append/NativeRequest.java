@@ -22,6 +22,7 @@ import io.tierstream.store.state.KeyScanner;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.SegmentWriter;
 import io.tierstream.store.state.SegmentWriter.StoredBy;
+import io.tierstream.store.state.SegmentWriter.Verification;
 import io.tierstream.store.state.WriterKey;
 import io.tierstream.store.throttle.AppendThrottle;
 import java.util.ArrayList;
@@ -333,24 +334,27 @@ final class NativeRequest {
 
     /**
      * Refuses a batch with caller sequences that an earlier session has passed. The entries cannot tell whether those events are the
-     * stored ones, so the writer looks up their fingerprints, and never sends the duplicates again.
+     * stored ones, so the writer looks them up, and never sends the duplicates again.
      */
     private boolean tryRefuseUnverified(WriterSession session, Segment segment, SegmentWriter writer) {
         if (!writer.mayNeedVerification(session, firstSequence)) {
             return false;
         }
         List<Long> sequences = new ArrayList<>();
+        Verification firstVerification = Verification.NONE;
         int recordIndex = recordsIndex;
         for (int eventIndex = 0; eventIndex < eventCount; eventIndex++) {
             scanner.loadKey(segment.getRouting(), batches, recordIndex);
             long sequence = getSequence(eventIndex);
-            if (writer.needsVerification(session, sequence, scanner)) {
+            Verification verification = writer.findVerification(session, sequence, scanner);
+            if (verification != Verification.NONE && (sequences.isEmpty() || verification == firstVerification)) {
+                firstVerification = verification;
                 sequences.add(sequence);
             }
             recordIndex += EventRecord.getLength(batches, recordIndex);
         }
         if (!sequences.isEmpty()) {
-            connection.refuseUnverifiedBatch(sequences);
+            connection.refuseUnverifiedBatch(sequences, firstVerification == Verification.FINGERPRINT);
         }
         return !sequences.isEmpty();
     }

@@ -56,6 +56,15 @@ public final class SegmentWriter {
         EARLIER_SESSION
     }
 
+    /** How a writer tells a resend from a reused sequence. */
+    public enum Verification {
+        NONE,
+        FINGERPRINT,
+
+        /** By the key and value in the stream, since the sequence was passed before format 4. */
+        CONTENT
+    }
+
     SegmentWriter(WriterRegistry registry, FrozenEntryIndex entryIndex) {
         this.entryIndex = entryIndex;
         this.registry = registry;
@@ -225,42 +234,47 @@ public final class SegmentWriter {
         return stored ? StoredBy.THIS_SESSION : StoredBy.NONE;
     }
 
-    /** Returns false if {@link #needsVerification} is false for all events of {@code session} from {@code sequence} on. */
+    /** Returns false if {@link #findVerification} returns {@code NONE} for all events of {@code session} from {@code sequence} on. */
     public boolean mayNeedVerification(WriterSession session, long sequence) {
-        boolean needed = isOwnEntryVerifiable(session) && sequence <= getOwnSequence();
+        boolean needed = isOwnEntryComparable(session) && sequence <= getOwnSequence();
         if (hasFlag(FROZEN_ENTRIES)) {
             for (FrozenEntry entry : getOverflow().frozenEntries()) {
-                needed |= isVerifiable(entry, session) && sequence <= entry.lastSequence();
+                needed |= isComparable(entry, session) && sequence <= entry.lastSequence();
             }
         }
         return needed;
     }
 
     /**
-     * Returns whether an earlier session than {@code session}, which has caller sequences, has passed the event whose key is loaded
-     * in {@code scanner}, so that only its fingerprint tells a resend from a reused sequence.
+     * Returns {@code NONE} unless an earlier session than {@code session}, which has caller sequences, has passed the event whose key
+     * is loaded in {@code scanner}.
      */
-    public boolean needsVerification(WriterSession session, long sequence, KeyScanner scanner) {
-        boolean needed = isOwnEntryVerifiable(session) && sequence <= getOwnSequence() && scanner.isKeyInOwnRange(this);
+    public Verification findVerification(WriterSession session, long sequence, KeyScanner scanner) {
+        boolean passed = isOwnEntryComparable(session) && sequence <= getOwnSequence() && scanner.isKeyInOwnRange(this);
+        boolean fingerprinted = !passed || hasFlag(FINGERPRINTED);
         if (hasFlag(FROZEN_ENTRIES)) {
             for (FrozenEntry entry : entryIndex.findCandidates(getOverflow().frozenEntries(), scanner)) {
-                if (sequence <= entry.lastSequence() && scanner.isKeyIn(entry.range())) {
-                    if (entry.isUnverifiable()) {
-                        return false;
-                    }
-                    needed |= isVerifiable(entry, session);
+                if (isComparable(entry, session) && sequence <= entry.lastSequence() && scanner.isKeyIn(entry.range())) {
+                    passed = true;
+                    fingerprinted &= entry.session().fingerprinted();
                 }
             }
         }
-        return needed;
+        if (!passed) {
+            return Verification.NONE;
+        }
+        return fingerprinted ? Verification.FINGERPRINT : Verification.CONTENT;
     }
 
-    private boolean isOwnEntryVerifiable(WriterSession session) {
-        return hasFlag(FINGERPRINTED) && getEpoch() < session.epoch();
+    private boolean isOwnEntryComparable(WriterSession session) {
+        return hasFlag(session.fingerprinted() ? CALLER_SEQUENCES : FINGERPRINTED) && getEpoch() < session.epoch();
     }
 
-    private static boolean isVerifiable(FrozenEntry entry, WriterSession session) {
-        return entry.session().fingerprinted() && entry.session().epoch() < session.epoch();
+    /** Two sessions that both lack fingerprints follow the protocol of format 3, which has no verification. */
+    private static boolean isComparable(FrozenEntry entry, WriterSession session) {
+        WriterSession earlier = entry.session();
+        return (session.fingerprinted() ? earlier.callerSequences() : earlier.fingerprinted())
+                && earlier.epoch() < session.epoch();
     }
 
     /** Returns the range of the own entry, or null when there is none. */
