@@ -35,7 +35,7 @@ These were compared by reasoning. Only the last was built.
   Groups of discarded segments are ignored, in lookups too. A group has its own key range, because that of an early, wide segment would copy every writer to every successor.
 - **Expiry.** Every 10 minutes of an owner's monotonic clock, the index records the number of tiered windows. Fingerprints expire 1,008 samples later.
 
-An entry of a session without fingerprints is never merged into one with them. It answers as before until it expires, so a resend across the upgrade is not refused.
+An entry of a session without fingerprints is never merged into one with them. Its events are [verified by a read](#sequences-from-before-format-4).
 
 ## Kafka producers
 
@@ -56,7 +56,7 @@ At first, both needed state from [another container's manifest](bugs/restored-pr
 - An id that stays active keeps its entries beyond 7 days. An older resend used to be acknowledged unchecked, and is now refused.
 - Two different events match with a probability of 2^-64 for each pair that a lookup compares. The CRCs do not resist a writer that deceives itself.
 - A restore stops at a missing or corrupt fingerprint object or index page, until it is put back or [declared lost](bugs/audit-ignores-index-and-fingerprints.md). One that is damaged after that check was at first skipped with a warning; its stream now waits for it by the same rule.
-- For 7 days after the upgrade, an event that reuses a [sequence from before format 4](#sequences-from-before-format-4) is still acknowledged and not stored.
+- For 7 days after the upgrade, an event that repeats a stored key and value under a [sequence from before format 4](#sequences-from-before-format-4) counts as a duplicate.
 
 Single runs on three nodes of a busy host, with windows of 2 s. The rows with HTTP are from before lookups [shared their reads](bugs/resend-floods-slow-bucket.md).
 
@@ -77,18 +77,27 @@ The first claim was that no system can tell their reuse from a correct resend, w
 Formats 1 to 3 stored a key range and a last sequence for each entry. A chunk has the events, but no writer id or sequence. An untiered block has its session and
 last sequence. Format 3 also has the digest of one event. Sequences may have gaps, so counting events does not recover them.
 
-A case is unavoidable if two histories leave the same state, and the event is a correct resend after one and a reuse after the other. For an event that an entry covers:
+So the segment refuses an event that such an entry covers, and the writer looks for its key and value in the stream. An unknown answer is an error.
 
-| Case | Verdict |
+| Case | Answer |
 | --- | --- |
-| Events of its key may have expired or been truncated | Unavoidable. The removed event may have had this value or another. Entries outlive a short retention. |
-| A tiered event has its key and value, under another sequence or writer id | Unavoidable. Exchanging the sequences, or the writers, of two such events changes no chunk. |
-| No event has its key and value, none has expired, and the writer may read | **Avoidable.** A read of the key proves that it is no resend. This includes the ordinary mistake: another file under the same id. |
-| The same, with only the append right | Decidable by the node. But its answer would tell the token whether any writer has stored a guessed value, which needs the read right. So unavoidable for tiered events, unless that is given up. |
-| It has the last sequence of an untiered block, or lies among a session's untiered events and matches none | **Avoidable** with any token until the block is tiered, since the block names its session. |
-| It has the sequence of the digest, in a segment that has the digest | Already refused, if it differs. |
+| A retained event has its key and value | Duplicate |
+| None has, also if it has expired or been truncated | `SEQUENCE_REUSED` |
+| The token lacks the read right | `PERMISSION_DENIED`. An answer from the node would tell the token whether any writer has stored a guessed value. |
+| The read outlasts the delivery timeout | `TIMEOUT` |
+| It is a Kafka producer's, whose batches formats 2 and 3 have reserved with checksums | Duplicate without a read, since the listener has compared the batch |
 
-The manual states the limit, and `UpgradedSequenceTest` asserts the first two cases on the samples of all three formats. The avoidable cases are an [open bug](bugs/upgraded-sequence-drops-new-event.md).
+**The first row is unavoidable**, once the event is tiered. Let an id store events A and B of one key under the sequences 1 and 2 in one history, and under 2 and 3 in another.
+In both, it then stores C under 4. The chunks, the entries and, if the id began earlier, the digest are identical. A under 1 is a correct resend after the first history, and
+a new event after the second, yet gets the same answer. Storing it would duplicate the resend, and refusing it would fail every resend across the upgrade. Exchanging the
+writers of two events shows the same for another id's event. An untiered block does name its session, which is not used: that would help only in the seconds until it is tiered.
+
+- All queues of a writer share one pass, which selects their one key or common prefix. It reads from the earliest match of their previous batches to the tail, and then
+  intervals before that, each four times as long. It stops when all events are found. So the repeat of a file reads back to its start once, and then advances.
+- Only refused events are looked up. A later event with an equal key and value is new, and is stored.
+- A bound of 7 days on the read was dropped: entries expire by a monotonic clock that excludes downtime, and the delivery timeout already bounds it.
+- Refusing every such event needs no read, but fails each application that has an event in flight at the upgrade.
+- The search decodes on the writer's loop, with a buffer of 4 MB for each writer, which a node's HTTP read admission does not count. Its speed was not measured.
 
 ## A superseded writer continues elsewhere
 

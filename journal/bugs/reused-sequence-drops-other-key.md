@@ -12,7 +12,7 @@ Suppose that two different histories with the same sequences leave the same stat
 and a reuse after the second, yet gets the same answer. So even a fixed error rate needs a number of bits proportional to n.
 
 **Fix.** Each event with a caller's sequence leaves a [fingerprint](../fingerprints.md) for 7 days. A later session's event is a duplicate only if its fingerprint
-is found, and otherwise fails with `SEQUENCE_REUSED`. Events from before format 4 have none, so their entries and digest answer as before until they expire.
+is found, and otherwise fails with `SEQUENCE_REUSED`. Events from before format 4 have none, and are [found by key and value](upgraded-sequence-drops-new-event.md).
 
 **Tests.** `ResendVerificationTest`, `DeduplicationTest.storesOrRefusesANewEventThatReusesALaterSequence`, and the simulator's writers, which now and then reuse a sequence.
 

@@ -1,19 +1,15 @@
-# After an upgrade, a provably new event under an old sequence is acknowledged and not stored
+# After an upgrade, a provably new event under an old sequence was acknowledged and not stored
 
-**Found by** a model reviewer, who checked the claim that no system can avoid this. It is what remains of [an earlier bug](reused-sequence-drops-other-key.md).
+**Found by** a model reviewer, who checked the claim that no system can avoid this. It is what remained of [an earlier bug](reused-sequence-drops-other-key.md).
 
-**Symptom.** A writer id has passed a sequence with formats 1 to 3. Until its entries expire, 7 days after their last append, a different event under that
-sequence counts as a duplicate. The only exception is the one event of which format 3 has kept a digest.
+**Symptom.** A writer id had passed a sequence with formats 1 to 3. Until its entries expired, 7 days after their last append, a different event under that
+sequence counted as a duplicate. The only exception was the one event of which format 3 had kept a digest.
 
-**Cause.** An entry without fingerprints answers from its key range and last sequence alone. For [some events](../fingerprints.md#sequences-from-before-format-4),
-nothing better is possible. But if the stream retains all events of the key, and none has the value, the event cannot be a resend.
+**Cause.** An entry without fingerprints answered from its key range and last sequence alone.
 
-**Possible fix.** Not built. A writer with the read right looks such an event up in the stream, and fails with `SEQUENCE_REUSED` if it is absent and nothing has expired.
-That reads the key's whole history, since a resend may have another event time. `FormatSampleTest` uses such events to probe the recovered entries, and would expect refusals.
+**Fix.** The segment refuses such an event as unverified. The writer [reads the stream](../fingerprints.md#sequences-from-before-format-4), and acknowledges the event only if it finds
+its key and value. It fails with `SEQUENCE_REUSED` if they are absent, with `PERMISSION_DENIED` without the read right, and with `TIMEOUT` if the read is too long.
 
-A correct resend would then also need the bucket, and the repeat of a whole file would read the stream once for each lookup.
-Refusing every such event needs no read, but fails the correct resend of each application that has an event in flight at the upgrade.
+**Cost.** A correct resend across the upgrade needs the read right and the bucket, and is refused if its event has expired or been truncated.
 
-**Avoidance.** Give new input a new writer id, or continue after the id's last sequence, as the earlier releases required.
-
-**Test.** `UpgradedSequenceTest.storesOrRefusesAValueThatTheStreamHasNeverHad`, an expected failure.
+**Test.** `UpgradedSequenceTest`, on the samples of all three formats.
