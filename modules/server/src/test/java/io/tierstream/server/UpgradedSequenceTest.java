@@ -33,7 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class UpgradedSequenceTest {
     private static final String TRUNCATED_STREAM = "truncated";
-    private static final WriterOptions WRITER_OPTIONS = WriterOptions.DEFAULT.withCallerSequences(SampleCluster.WRITER_ID);
+    private static final WriterOptions WRITER_OPTIONS =
+            WriterOptions.DEFAULT.withCallerSequences(SampleCluster.WRITER_ID);
     private static final byte[] KEY = "key-0".getBytes(UTF_8);
     private static final byte[] NEW_VALUE = "new value".getBytes(UTF_8);
 

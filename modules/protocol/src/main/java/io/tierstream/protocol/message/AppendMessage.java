@@ -127,7 +127,12 @@ public sealed interface AppendMessage extends Message {
      * @param unverifiedSequences for {@code DUPLICATE_UNVERIFIED}, those that an earlier session has passed; otherwise empty
      * @param fingerprinted whether those have fingerprints. Of a batch with both kinds, only the kind of the first is listed.
      */
-    record Refusal(long batchNumber, Failure failure, List<SegmentInfo> successors, List<Long> unverifiedSequences, boolean fingerprinted) {
+    record Refusal(
+            long batchNumber,
+            Failure failure,
+            List<SegmentInfo> successors,
+            List<Long> unverifiedSequences,
+            boolean fingerprinted) {
         public Refusal(long batchNumber, Failure failure, List<SegmentInfo> successors) {
             this(batchNumber, failure, successors, List.of(), false);
         }

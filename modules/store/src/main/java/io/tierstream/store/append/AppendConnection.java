@@ -155,8 +155,9 @@ public final class AppendConnection implements InputGate.Input {
     }
 
     void refuseUnverifiedBatch(List<Long> sequences, boolean fingerprinted) {
-        refusals =
-                concatenate(refusals, List.of(new Refusal(batchCount++, DUPLICATE_UNVERIFIED, List.of(), sequences, fingerprinted)));
+        refusals = concatenate(
+                refusals,
+                List.of(new Refusal(batchCount++, DUPLICATE_UNVERIFIED, List.of(), sequences, fingerprinted)));
     }
 
     /** Asks for a {@link SegmentReady} once the segment is active. */

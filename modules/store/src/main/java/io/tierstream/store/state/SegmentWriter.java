@@ -254,7 +254,9 @@ public final class SegmentWriter {
         boolean fingerprinted = !passed || hasFlag(FINGERPRINTED);
         if (hasFlag(FROZEN_ENTRIES)) {
             for (FrozenEntry entry : entryIndex.findCandidates(getOverflow().frozenEntries(), scanner)) {
-                if (isComparable(entry, session) && sequence <= entry.lastSequence() && scanner.isKeyIn(entry.range())) {
+                if (isComparable(entry, session)
+                        && sequence <= entry.lastSequence()
+                        && scanner.isKeyIn(entry.range())) {
                     passed = true;
                     fingerprinted &= entry.session().fingerprinted();
                 }
