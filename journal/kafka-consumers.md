@@ -48,8 +48,24 @@ Events with future append times wait for the clock. Raising the other segments' 
 ## Memory
 
 The segments of a connection share one reader. Events that wait in a merge hold its credit, which the segment that they wait for may need, so the merge returns
-the credit when that segment has none. Above a budget, it stops the segments that exceed their share, and reads them again later.
-A reader for each segment needs no such rule, but each reader scans every entry of its container.
+the credit when that segment has none. A reader for each segment needs no such rule, but each reader scans every entry of its container.
+
+A busy container's window has up to 512 MiB, so one slice of each segment of all partitions takes several times a node's 256 MiB of read memory.
+
+| Option | Outcome |
+| --- | --- |
+| A budget for each connection | The first version. By calculation, several consumers fill the node's memory with parts of their slices, and none proceeds |
+| An equal share of one budget for every segment | Not built. Every slice would be decoded about five times, however many partitions there are |
+| Turns with reservations (`MergeBudget`) | Chosen. A partition whose slices fit decodes them about once. One that does not fit discards the excess of each segment |
+
+## Measurements
+
+The [figures](../docs/kafka-consumers.md#speed) miss the targets of a 30 ms p99 and 500 MB/s, and do not show that appends cost at most 3% more. The machine's CPUs waited 75 to 330 s for
+the host in each run, and the three runs without consumers already differ by 60% in container CPU. The two with similar steal used 4.1 and 4.5 cores, against 4.7 to 5.0 with consumers,
+which includes the pushes to a second tail reader. The watermarks were not measured by themselves.
+
+Ten consumers read history no faster than one. That suggests the turns: with 30 segments a partition, one reservation takes a node's whole budget. A reader's prefetched slices also
+leave only a third of its 24 MiB for decoding. Neither cause was isolated.
 
 ## Checks
 
@@ -58,3 +74,6 @@ one bug: a segment that had ended was finished only when it was first in the mer
 
 On three processes, 300,000 events went through 93 scaling epochs and two node kills. kafkajs 2.2, Flink 2.0 with two restores from checkpoints, and Spark 4.1 with one restart each got every key
 complete and in order.
+
+A model tester found two more. After a change of the partitions, a group had no commit for an added one, so `auto.offset.reset=latest` skipped its unread events. A commit from before the change
+now stands for those partitions (`ImpliedOffsets`). And a search by time that had outlasted its request answered the retry from its old end; it now continues to the present one.

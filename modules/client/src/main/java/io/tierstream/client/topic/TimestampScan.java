@@ -15,43 +15,48 @@ public final class TimestampScan implements PartitionListener {
     private final long minMicros;
     private final long endOffset;
     private final EventLeases leases = new EventLeases();
-    private final CompletableFuture<Optional<Match>> result;
+    private final CompletableFuture<Match> result;
     private @Nullable Match match;
     private int eventCount;
 
-    public record Match(long offset, Event event) {}
+    /** Without an {@code event}, nothing matches before {@code offset}, which is the end of the search. */
+public record Match(long offset, @Nullable Event event) {}
 
-    private TimestampScan(long minMicros, long endOffset, CompletableFuture<Optional<Match>> result) {
+    private TimestampScan(long minMicros, long endOffset, CompletableFuture<Match> result) {
         this.minMicros = minMicros;
         this.endOffset = endOffset;
         this.result = result;
     }
 
     /** Searches the events that were acknowledged before this call. Completing the result stops the search. */
-    public static CompletableFuture<Optional<Match>> findEvent(RangePartition partition, long minMicros) {
-        var result = new CompletableFuture<Optional<Match>>();
+    public static CompletableFuture<Match> findEvent(RangePartition partition, long minMicros) {
+        var result = new CompletableFuture<Match>();
         var fromMicros = new CompletableFuture<Long>();
         result.whenComplete((found, error) -> fromMicros.cancel(false));
-        partition
-                .fetchStart()
-                .thenCombine(partition.findTails(), (start, tails) -> {
-                    EventTimeSeek.findAppendTime(partition, start, tails, minMicros, fromMicros);
-                    return fromMicros;
-                })
-                .thenCompose(seek -> seek.thenCompose(partition::findTime))
-                .thenCompose(cut -> partition
-                        .findEnd()
-                        .thenAccept(
-                                end -> new TimestampScan(minMicros, end.offset(), result).startScan(partition, cut)))
-                .whenComplete((ignored, error) -> {
-                    if (error != null) {
-                        result.completeExceptionally(error);
-                    }
-                });
-        return result;
-    }
+        scanFrom(partition, minMicros, result, partition.fetchStart().thenCombine(partition.findTails(), (start, tails) -> {
+EventTimeSeek.findAppendTime(partition, start, tails, minMicros, fromMicros);
+return fromMicros;
+}).thenCompose(seek -> seek.thenCompose(partition::findTime)));
+return result;
+}
 
-    private void startScan(RangePartition partition, RankCut cut) {
+/** Continues a search that has found nothing before {@code offset}, for the events that were acknowledged since. */
+public static CompletableFuture<Match> findEventFrom(RangePartition partition, long offset, long minMicros) {
+var result = new CompletableFuture<Match>();
+scanFrom(partition, minMicros, result, partition.findOffset(offset, false).thenCompose(found -> found.map(CompletableFuture::completedFuture).orElseGet(partition::findStart)));
+return result;
+}
+
+private static void scanFrom(RangePartition partition, long minMicros, CompletableFuture<Match> result, CompletableFuture<RankCut> start) {
+start.thenCompose(cut -> partition.findEnd().thenAccept(end -> new TimestampScan(minMicros, end.offset(), result).startScan(partition, cut)))
+.whenComplete((ignored, error) -> {
+if (error != null) {
+result.completeExceptionally(error);
+}
+});
+}
+
+private void startScan(RangePartition partition, RankCut cut) {
         onProgress(cut.offset());
         if (result.isDone()) {
             return;
@@ -83,7 +88,7 @@ public final class TimestampScan implements PartitionListener {
         leases.releaseEvents(eventCount);
         eventCount = 0;
         if (match != null || nextOffset >= endOffset) {
-            result.complete(Optional.ofNullable(match));
+            result.complete(match == null ? new Match(endOffset, null) : match);
         }
     }
 

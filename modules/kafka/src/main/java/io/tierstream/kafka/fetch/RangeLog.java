@@ -1,5 +1,6 @@
 package io.tierstream.kafka.fetch;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tierstream.client.topic.PartitionListener;
 import io.tierstream.client.topic.PartitionMerger;
 import io.tierstream.client.topic.RangePartition;
@@ -39,29 +40,22 @@ final class RangeLog implements PartitionLog {
         if (partition.isStartingAtZero()) {
             return partition.countEvents().thenApply(_ -> 0L);
         }
-        return runSearch(
-                        ListOffsetsRequest.EARLIEST_TIMESTAMP,
-                        () -> partition
-                                .findStart()
-                                .thenApply(cut -> Optional.of(new Match(cut.offset(), RecordBatch.NO_TIMESTAMP))),
-                        Function.identity())
-                .thenApply(match -> match.orElseThrow().offset());
-    }
+        return runSearch(ListOffsetsRequest.EARLIEST_TIMESTAMP, () -> partition.findStart().thenApply(cut -> new TimestampScan.Match(cut.offset(), null)), CompletableFuture::completedFuture).thenApply(TimestampScan.Match::offset);
+}
 
-    @Override
+@Override
     public CompletableFuture<Long> findEndOffset() {
         return partition.findEnd().thenApply(RankCut::offset);
     }
 
     @Override
     public CompletableFuture<Optional<Match>> findRecord(long timestamp) {
-        return runSearch(
-                timestamp,
-                () -> TimestampScan.findEvent(partition, timestamp * 1000),
-                match -> new Match(match.offset(), FetchedBatch.getTimestamp(match.event())));
-    }
+        long minMicros = timestamp * 1000;
+return runSearch(timestamp, () -> TimestampScan.findEvent(partition, minMicros), earlier -> earlier.event() == null ? TimestampScan.findEventFrom(partition, earlier.offset(), minMicros) : completedFuture(earlier))
+.thenApply(found -> Optional.ofNullable(found.event()).map(event -> new Match(found.offset(), FetchedBatch.getTimestamp(event))));
+}
 
-    @Override
+@Override
     public CompletableFuture<Optional<Location>> locateOffset(long offset, boolean checkStart) {
         return partition
                 .countEvents()
@@ -71,19 +65,12 @@ final class RangeLog implements PartitionLog {
                                 endOffset, (feed, listener) -> startReader(cut, offset, feed, listener)))));
     }
 
-    private <T> CompletableFuture<Optional<Match>> runSearch(
-            long timestamp, Supplier<CompletableFuture<Optional<T>>> starter, Function<T, Match> converter) {
-        var key = new SearchPositions.Key(layout.stream().streamId(), partition.getIndex(), timestamp);
-        return searches.submitSearch(() ->
-                shared.awaitSearch(key, layout.stream().getTopic(), searches.getRemainingNanos(), () -> {
-                    CompletableFuture<Optional<T>> search = starter.get();
-                    CompletableFuture<Optional<Match>> result = search.thenApply(found -> found.map(converter));
-                    var _ = result.whenComplete((_, _) -> search.cancel(false));
-                    return result;
-                }));
-    }
+    private CompletableFuture<TimestampScan.Match> runSearch(long timestamp, Supplier<CompletableFuture<TimestampScan.Match>> starter, Function<TimestampScan.Match, CompletableFuture<TimestampScan.Match>> updater) {
+var key = new SearchPositions.Key(layout.stream().streamId(), partition.getIndex(), timestamp);
+return searches.submitSearch(() -> shared.awaitSearch(key, layout.stream().getTopic(), searches.getRemainingNanos(), starter, updater));
+}
 
-    private Reader startReader(RankCut cut, long offset, SegmentFeed feed, PartitionListener listener) {
+private Reader startReader(RankCut cut, long offset, SegmentFeed feed, PartitionListener listener) {
         var merger = new PartitionMerger(partition, cut, offset, feed, listener);
         if (cut.offset() > offset) {
             listener.onProgress(cut.offset());

@@ -1,8 +1,9 @@
 package io.tierstream.kafka.fetch;
 
+import java.util.function.Function;
 import io.tierstream.client.topic.TopicClient;
 import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.fetch.PartitionLog.Match;
+import io.tierstream.client.topic.TimestampScan.Match;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.Topic;
@@ -29,7 +30,7 @@ final class RangeSearches implements Backend.Component {
 
     private record Key(SearchPositions.Key search, Topic.Numbering numbering) {}
 
-    private record Unclaimed(CompletableFuture<Optional<Match>> result, Timer timer) {}
+    private record Unclaimed(CompletableFuture<Match> result, Timer timer) {}
 
     private RangeSearches(Backend backend) {
         this.loop = backend.getCluster().getLoop();
@@ -48,19 +49,25 @@ final class RangeSearches implements Backend.Component {
         return client;
     }
 
-    /** Continues or starts a search, which stops when its future is cancelled. Fails with {@code TIMEOUT} after {@code timeoutNanos}. */
-    CompletableFuture<Optional<Match>> awaitSearch(
+    /** Continues or starts a search, which stops when its future is cancelled. Fails with {@code TIMEOUT} after {@code timeoutNanos}.
+ *
+ * @param updater brings the result of an earlier request up to date
+ */
+    CompletableFuture<Match> awaitSearch(
             SearchPositions.Key searchKey,
             Topic topic,
             long timeoutNanos,
-            Supplier<CompletableFuture<Optional<Match>>> starter) {
+            Supplier<CompletableFuture<Match>> starter, Function<Match, CompletableFuture<Match>> updater) {
         var key = new Key(searchKey, topic.getLastNumbering());
         Unclaimed earlier = unclaimedSearches.remove(key);
         if (earlier != null) {
             earlier.timer.cancel();
         }
-        CompletableFuture<Optional<Match>> search = earlier == null ? starter.get() : earlier.result;
-        CompletableFuture<Optional<Match>> result = search.copy();
+        CompletableFuture<Match> search = earlier == null ? starter.get() : earlier.result.thenCompose(updater);
+if (earlier != null) {
+var _ = search.whenComplete((_, _) -> earlier.result.cancel(false));
+}
+        CompletableFuture<Match> result = search.copy();
         Timer timer = loop.schedule(timeoutNanos, () -> {
             result.completeExceptionally(new TierstreamException(
                     ErrorCode.TIMEOUT,
@@ -71,7 +78,7 @@ final class RangeSearches implements Backend.Component {
         return result.whenComplete((_, _) -> timer.cancel());
     }
 
-    private void keepSearch(Key key, CompletableFuture<Optional<Match>> search) {
+    private void keepSearch(Key key, CompletableFuture<Match> search) {
         if (unclaimedSearches.size() >= MAX_UNCLAIMED_COUNT || unclaimedSearches.containsKey(key)) {
             search.cancel(false);
             return;

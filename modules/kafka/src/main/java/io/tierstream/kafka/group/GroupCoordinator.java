@@ -146,7 +146,11 @@ public final class GroupCoordinator {
             return updateTable(requester, offsets);
         }
 
-        /** {@code keys} need not exist. */
+        boolean hasOffset(String key) {
+return offsetKeys.contains(key);
+}
+
+/** {@code keys} need not exist. */
         CompletableFuture<Void> removeOffsets(Backend requester, List<String> keys) {
             List<TableEntry> removals = keys.stream()
                     .filter(offsetKeys::remove)

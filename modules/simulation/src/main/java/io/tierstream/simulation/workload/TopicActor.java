@@ -179,14 +179,14 @@ final class TopicActor implements Actor {
                     error -> onFailure(error, true));
         }
 
-        void awaitMatch(CompletableFuture<Optional<TimestampScan.Match>> search) {
+        void awaitMatch(CompletableFuture<TimestampScan.Match> search) {
             closeAction = () -> search.completeExceptionally(
                     new TierstreamException(ErrorCode.UNAVAILABLE, "the reader has closed"));
             clients.process.handleOutcome(
                     search,
                     found -> {
                         read.recordOpened();
-                        found.ifPresent(match -> read.recordEvent(match.offset(), match.event()));
+                        Optional.ofNullable(found.event()).ifPresent(event -> read.recordEvent(found.offset(), event));
                     },
                     error -> onFailure(error, true));
         }
