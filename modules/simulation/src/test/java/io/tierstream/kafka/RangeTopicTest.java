@@ -1,9 +1,5 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.backend.ClientKind;
-import org.apache.kafka.common.message.OffsetFetchRequestData;
-import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
-import org.apache.kafka.common.errors.RetriableException;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
@@ -20,6 +16,7 @@ import io.tierstream.client.kafka.KafkaGroupQuery;
 import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
+import io.tierstream.kafka.backend.ClientKind;
 import io.tierstream.kafka.group.CommittedOffsets;
 import io.tierstream.kafka.group.GroupCoordinator;
 import io.tierstream.protocol.event.EventRecord;
@@ -42,9 +39,12 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -216,48 +216,72 @@ class RangeTopicTest {
         appendWhileScaling();
         commitOffset(25);
 
-List<KafkaGroupDescription> groups =
+        List<KafkaGroupDescription> groups =
                 listeners.awaitResult(new KafkaGroupQuery(listeners.client).describeGroups(TOPIC));
         assertThat(groups.getFirst().lagEventCount()).isEqualTo(values.size() - 25);
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void groupStartsAnAddedPartitionWithItsFirstEvent(boolean committedSince) {
-commitOffset(0);
-appendEvents(100);
-listeners.awaitResult(listeners.admin.updateStream(TOPIC, NO_UPDATE, TopicOptions.ofBoundaries(Stream.of("1", "2", "8").map(Bytes::ofUtf8).toList())));
-if (committedSince) {
-commitOffset(createConsumer(0, 0).listOffset(LATEST_TIMESTAMP));
-}
+    @ValueSource(booleans = {false, true})
+    void groupStartsAnAddedPartitionWithItsFirstEvent(boolean committedSince) {
+        commitOffset(0);
+        appendEvents(100);
+        listeners.awaitResult(listeners.admin.updateStream(
+                TOPIC,
+                NO_UPDATE,
+                TopicOptions.ofBoundaries(
+                        Stream.of("1", "2", "8").map(Bytes::ofUtf8).toList())));
+        if (committedSince) {
+            commitOffset(createConsumer(0, 0).listOffset(LATEST_TIMESTAMP));
+        }
 
-var request = new OffsetFetchRequestData().setGroupId("readers").setTopics(List.of(new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(3))));
-long offset = listeners.awaitResult(listeners.callListener(0, backend -> new CommittedOffsets(backend, new GroupCoordinator(backend)).fetchOffsets(request, ClientKind.JAVA))).topics().getFirst().partitions().getFirst().committedOffset();
-assertKeyOrder(createConsumer(0, 3).readToEnd(offset).values(), 8, 10);
-}
+        var request = new OffsetFetchRequestData()
+                .setGroupId("readers")
+                .setTopics(List.of(new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(3))));
+        long offset = listeners
+                .awaitResult(listeners.callListener(
+                        0,
+                        backend -> new CommittedOffsets(backend, new GroupCoordinator(backend))
+                                .fetchOffsets(request, ClientKind.JAVA)))
+                .topics()
+                .getFirst()
+                .partitions()
+                .getFirst()
+                .committedOffset();
+        assertKeyOrder(createConsumer(0, 3).readToEnd(offset).values(), 8, 10);
+    }
 
-@Test
-void resumedSearchFindsAnEventThatWasAcknowledgedAfterItBegan() {
-appendEvents(10, 5000, _ -> "7");
-listeners.awaitResult(listeners.admin.flushStream(TOPIC));
-listeners.awaitResult(listeners.admin.updateStream(TOPIC, NO_UPDATE, TopicOptions.ofBoundaries(List.of(Bytes.ofUtf8("7")))));
-listeners.cluster.getNodes().forEach(SimulatedNode::restart); // Empties the caches.
-listeners.world.runFor(Duration.ofSeconds(20));
-SimulatedConsumer consumer = createConsumer(0, 0);
-listeners.cluster.getObjectStore().setOutage(true);
-assertThatThrownBy(() -> consumer.listOffset(5)).isInstanceOf(RetriableException.class);
-appendEvents(1, 5000, _ -> "0");
-listeners.cluster.getObjectStore().setOutage(false);
+    @Test
+    void resumedSearchFindsAnEventThatWasAcknowledgedAfterItBegan() {
+        appendEvents(10, 5000, _ -> "7");
+        listeners.awaitResult(listeners.admin.flushStream(TOPIC));
+        listeners.awaitResult(
+                listeners.admin.updateStream(TOPIC, NO_UPDATE, TopicOptions.ofBoundaries(List.of(Bytes.ofUtf8("7")))));
+        listeners.cluster.getNodes().forEach(SimulatedNode::restart); // Empties the caches.
+        listeners.world.runFor(Duration.ofSeconds(20));
+        SimulatedConsumer consumer = createConsumer(0, 0);
+        listeners.cluster.getObjectStore().setOutage(true);
+        assertThatThrownBy(() -> consumer.listOffset(5)).isInstanceOf(RetriableException.class);
+        appendEvents(1, 5000, _ -> "0");
+        listeners.cluster.getObjectStore().setOutage(false);
 
-assertThat(consumer.listOffset(5)).isEqualTo(consumer.readAll().firstKey());
-}
+        assertThat(consumer.listOffset(5)).isEqualTo(consumer.readAll().firstKey());
+    }
 
-private void commitOffset(long offset) {
-var commit = new OffsetCommitRequestData().setGroupId("readers").setGenerationIdOrMemberEpoch(-1).setTopics(List.of(new OffsetCommitRequestTopic().setName(TOPIC).setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(offset)))));
-listeners.awaitResult(listeners.callListener(0, backend -> new CommittedOffsets(backend, new GroupCoordinator(backend)).commitOffsets(commit, ChangeGuard.NONE)));
-}
+    private void commitOffset(long offset) {
+        var commit = new OffsetCommitRequestData()
+                .setGroupId("readers")
+                .setGenerationIdOrMemberEpoch(-1)
+                .setTopics(List.of(new OffsetCommitRequestTopic()
+                        .setName(TOPIC)
+                        .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(offset)))));
+        listeners.awaitResult(listeners.callListener(
+                0,
+                backend -> new CommittedOffsets(backend, new GroupCoordinator(backend))
+                        .commitOffsets(commit, ChangeGuard.NONE)));
+    }
 
-private SimulatedConsumer createConsumer(int listenerIndex, int partition) {
+    private SimulatedConsumer createConsumer(int listenerIndex, int partition) {
         return new SimulatedConsumer(listeners, listenerIndex, partition);
     }
 

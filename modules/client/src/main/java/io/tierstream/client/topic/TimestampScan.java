@@ -2,7 +2,6 @@ package io.tierstream.client.topic;
 
 import io.tierstream.client.Event;
 import io.tierstream.protocol.model.TierstreamException;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,7 @@ public final class TimestampScan implements PartitionListener {
     private int eventCount;
 
     /** Without an {@code event}, nothing matches before {@code offset}, which is the end of the search. */
-public record Match(long offset, @Nullable Event event) {}
+    public record Match(long offset, @Nullable Event event) {}
 
     private TimestampScan(long minMicros, long endOffset, CompletableFuture<Match> result) {
         this.minMicros = minMicros;
@@ -33,30 +32,51 @@ public record Match(long offset, @Nullable Event event) {}
         var result = new CompletableFuture<Match>();
         var fromMicros = new CompletableFuture<Long>();
         result.whenComplete((found, error) -> fromMicros.cancel(false));
-        scanFrom(partition, minMicros, result, partition.fetchStart().thenCombine(partition.findTails(), (start, tails) -> {
-EventTimeSeek.findAppendTime(partition, start, tails, minMicros, fromMicros);
-return fromMicros;
-}).thenCompose(seek -> seek.thenCompose(partition::findTime)));
-return result;
-}
+        scanFrom(
+                partition,
+                minMicros,
+                result,
+                partition
+                        .fetchStart()
+                        .thenCombine(partition.findTails(), (start, tails) -> {
+                            EventTimeSeek.findAppendTime(partition, start, tails, minMicros, fromMicros);
+                            return fromMicros;
+                        })
+                        .thenCompose(seek -> seek.thenCompose(partition::findTime)));
+        return result;
+    }
 
-/** Continues a search that has found nothing before {@code offset}, for the events that were acknowledged since. */
-public static CompletableFuture<Match> findEventFrom(RangePartition partition, long offset, long minMicros) {
-var result = new CompletableFuture<Match>();
-scanFrom(partition, minMicros, result, partition.findOffset(offset, false).thenCompose(found -> found.map(CompletableFuture::completedFuture).orElseGet(partition::findStart)));
-return result;
-}
+    /** Continues a search that has found nothing before {@code offset}, for the events that were acknowledged since. */
+    public static CompletableFuture<Match> findEventFrom(RangePartition partition, long offset, long minMicros) {
+        var result = new CompletableFuture<Match>();
+        scanFrom(
+                partition,
+                minMicros,
+                result,
+                partition
+                        .findOffset(offset, false)
+                        .thenCompose(found ->
+                                found.map(CompletableFuture::completedFuture).orElseGet(partition::findStart)));
+        return result;
+    }
 
-private static void scanFrom(RangePartition partition, long minMicros, CompletableFuture<Match> result, CompletableFuture<RankCut> start) {
-start.thenCompose(cut -> partition.findEnd().thenAccept(end -> new TimestampScan(minMicros, end.offset(), result).startScan(partition, cut)))
-.whenComplete((ignored, error) -> {
-if (error != null) {
-result.completeExceptionally(error);
-}
-});
-}
+    private static void scanFrom(
+            RangePartition partition,
+            long minMicros,
+            CompletableFuture<Match> result,
+            CompletableFuture<RankCut> start) {
+        start.thenCompose(cut -> partition
+                        .findEnd()
+                        .thenAccept(
+                                end -> new TimestampScan(minMicros, end.offset(), result).startScan(partition, cut)))
+                .whenComplete((ignored, error) -> {
+                    if (error != null) {
+                        result.completeExceptionally(error);
+                    }
+                });
+    }
 
-private void startScan(RangePartition partition, RankCut cut) {
+    private void startScan(RangePartition partition, RankCut cut) {
         onProgress(cut.offset());
         if (result.isDone()) {
             return;

@@ -1,6 +1,7 @@
 package io.tierstream.kafka.fetch;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tierstream.client.topic.PartitionListener;
 import io.tierstream.client.topic.PartitionMerger;
 import io.tierstream.client.topic.RangePartition;
@@ -16,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** A partition of an ordered or hashed stream: a key range, whose offsets are the ranks of its events. */
@@ -40,10 +40,14 @@ final class RangeLog implements PartitionLog {
         if (partition.isStartingAtZero()) {
             return partition.countEvents().thenApply(_ -> 0L);
         }
-        return runSearch(ListOffsetsRequest.EARLIEST_TIMESTAMP, () -> partition.findStart().thenApply(cut -> new TimestampScan.Match(cut.offset(), null)), CompletableFuture::completedFuture).thenApply(TimestampScan.Match::offset);
-}
+        return runSearch(
+                        ListOffsetsRequest.EARLIEST_TIMESTAMP,
+                        () -> partition.findStart().thenApply(cut -> new TimestampScan.Match(cut.offset(), null)),
+                        CompletableFuture::completedFuture)
+                .thenApply(TimestampScan.Match::offset);
+    }
 
-@Override
+    @Override
     public CompletableFuture<Long> findEndOffset() {
         return partition.findEnd().thenApply(RankCut::offset);
     }
@@ -51,11 +55,17 @@ final class RangeLog implements PartitionLog {
     @Override
     public CompletableFuture<Optional<Match>> findRecord(long timestamp) {
         long minMicros = timestamp * 1000;
-return runSearch(timestamp, () -> TimestampScan.findEvent(partition, minMicros), earlier -> earlier.event() == null ? TimestampScan.findEventFrom(partition, earlier.offset(), minMicros) : completedFuture(earlier))
-.thenApply(found -> Optional.ofNullable(found.event()).map(event -> new Match(found.offset(), FetchedBatch.getTimestamp(event))));
-}
+        return runSearch(
+                        timestamp,
+                        () -> TimestampScan.findEvent(partition, minMicros),
+                        earlier -> earlier.event() == null
+                                ? TimestampScan.findEventFrom(partition, earlier.offset(), minMicros)
+                                : completedFuture(earlier))
+                .thenApply(found -> Optional.ofNullable(found.event())
+                        .map(event -> new Match(found.offset(), FetchedBatch.getTimestamp(event))));
+    }
 
-@Override
+    @Override
     public CompletableFuture<Optional<Location>> locateOffset(long offset, boolean checkStart) {
         return partition
                 .countEvents()
@@ -65,12 +75,16 @@ return runSearch(timestamp, () -> TimestampScan.findEvent(partition, minMicros),
                                 endOffset, (feed, listener) -> startReader(cut, offset, feed, listener)))));
     }
 
-    private CompletableFuture<TimestampScan.Match> runSearch(long timestamp, Supplier<CompletableFuture<TimestampScan.Match>> starter, Function<TimestampScan.Match, CompletableFuture<TimestampScan.Match>> updater) {
-var key = new SearchPositions.Key(layout.stream().streamId(), partition.getIndex(), timestamp);
-return searches.submitSearch(() -> shared.awaitSearch(key, layout.stream().getTopic(), searches.getRemainingNanos(), starter, updater));
-}
+    private CompletableFuture<TimestampScan.Match> runSearch(
+            long timestamp,
+            Supplier<CompletableFuture<TimestampScan.Match>> starter,
+            Function<TimestampScan.Match, CompletableFuture<TimestampScan.Match>> updater) {
+        var key = new SearchPositions.Key(layout.stream().streamId(), partition.getIndex(), timestamp);
+        return searches.submitSearch(() ->
+                shared.awaitSearch(key, layout.stream().getTopic(), searches.getRemainingNanos(), starter, updater));
+    }
 
-private Reader startReader(RankCut cut, long offset, SegmentFeed feed, PartitionListener listener) {
+    private Reader startReader(RankCut cut, long offset, SegmentFeed feed, PartitionListener listener) {
         var merger = new PartitionMerger(partition, cut, offset, feed, listener);
         if (cut.offset() > offset) {
             listener.onProgress(cut.offset());

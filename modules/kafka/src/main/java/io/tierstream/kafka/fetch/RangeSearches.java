@@ -1,9 +1,8 @@
 package io.tierstream.kafka.fetch;
 
-import java.util.function.Function;
+import io.tierstream.client.topic.TimestampScan.Match;
 import io.tierstream.client.topic.TopicClient;
 import io.tierstream.kafka.backend.Backend;
-import io.tierstream.client.topic.TimestampScan.Match;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.Topic;
@@ -11,9 +10,9 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Timer;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -50,23 +49,24 @@ final class RangeSearches implements Backend.Component {
     }
 
     /** Continues or starts a search, which stops when its future is cancelled. Fails with {@code TIMEOUT} after {@code timeoutNanos}.
- *
- * @param updater brings the result of an earlier request up to date
- */
+     *
+     * @param updater brings the result of an earlier request up to date
+     */
     CompletableFuture<Match> awaitSearch(
             SearchPositions.Key searchKey,
             Topic topic,
             long timeoutNanos,
-            Supplier<CompletableFuture<Match>> starter, Function<Match, CompletableFuture<Match>> updater) {
+            Supplier<CompletableFuture<Match>> starter,
+            Function<Match, CompletableFuture<Match>> updater) {
         var key = new Key(searchKey, topic.getLastNumbering());
         Unclaimed earlier = unclaimedSearches.remove(key);
         if (earlier != null) {
             earlier.timer.cancel();
         }
         CompletableFuture<Match> search = earlier == null ? starter.get() : earlier.result.thenCompose(updater);
-if (earlier != null) {
-var _ = search.whenComplete((_, _) -> earlier.result.cancel(false));
-}
+        if (earlier != null) {
+            var _ = search.whenComplete((_, _) -> earlier.result.cancel(false));
+        }
         CompletableFuture<Match> result = search.copy();
         Timer timer = loop.schedule(timeoutNanos, () -> {
             result.completeExceptionally(new TierstreamException(

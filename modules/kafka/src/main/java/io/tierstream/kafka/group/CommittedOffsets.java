@@ -1,6 +1,5 @@
 package io.tierstream.kafka.group;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -36,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -67,7 +67,10 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
         Map<String, CompletableFuture<Layout>> layouts =
                 fetchLayouts(request.topics().stream().map(OffsetCommitRequestTopic::name));
         return waitForLayouts(layouts)
-                .thenCompose(_ -> findImpliedOffsets(request.groupId(), listStreams(layouts))).thenCompose(implied -> coordinator.useGroup(request.groupId(), group -> { guard.checkLookup(); group.membership.checkCommit(request);
+                .thenCompose(_ -> findImpliedOffsets(request.groupId(), listStreams(layouts)))
+                .thenCompose(implied -> coordinator.useGroup(request.groupId(), group -> {
+                    guard.checkLookup();
+                    group.membership.checkCommit(request);
                     group.removeObsoleteOffsets(backend, this::findKeysOfDeletedTopics);
                     var response = new OffsetCommitResponseData();
                     List<TableEntry> entries = new ArrayList<>();
@@ -91,33 +94,52 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                         }
                     }
                     Set<String> keys = entries.stream().map(TableEntry::key).collect(Collectors.toSet());
-implied.stream().map(CommittedOffsets::encodeEntry).filter(entry -> !keys.contains(entry.key()) && !group.hasOffset(entry.key())).forEach(entries::add);
-return entries.isEmpty() ? completedFuture(response)
+                    implied.stream()
+                            .map(CommittedOffsets::encodeEntry)
+                            .filter(entry -> !keys.contains(entry.key()) && !group.hasOffset(entry.key()))
+                            .forEach(entries::add);
+                    return entries.isEmpty()
+                            ? completedFuture(response)
                             : group.storeOffsets(backend, entries).thenApply(_ -> response);
                 }));
     }
 
     /** A commit stores these too, since it can replace the last offset that implies them. */
-private CompletableFuture<List<CommittedOffset>> findImpliedOffsets(String groupId, List<StreamInfo> streams) {
-List<StreamInfo> renumbered = streams.stream().filter(ImpliedOffsets::isRenumbered).toList();
-if (renumbered.isEmpty()) {
-return completedFuture(List.of());
-}
-return coordinator.useGroup(groupId, group -> renumbered.stream().allMatch(stream -> IntStream.range(0, stream.countPartitions()).allMatch(partition -> group.hasOffset(GroupTables.formatKey(stream.name(), partition))))
-? completedFuture(List.of())
-: backend.getLoop().submitTableRead(() -> coordinator.fetchTable(backend, groupId)).thenApply(table -> findImpliedOffsets(GroupTables.decodeOffsets(table.entries()), renumbered)));
-}
+    private CompletableFuture<List<CommittedOffset>> findImpliedOffsets(String groupId, List<StreamInfo> streams) {
+        List<StreamInfo> renumbered =
+                streams.stream().filter(ImpliedOffsets::isRenumbered).toList();
+        if (renumbered.isEmpty()) {
+            return completedFuture(List.of());
+        }
+        return coordinator.useGroup(
+                groupId,
+                group -> renumbered.stream()
+                                .allMatch(stream -> IntStream.range(0, stream.countPartitions())
+                                        .allMatch(partition ->
+                                                group.hasOffset(GroupTables.formatKey(stream.name(), partition))))
+                        ? completedFuture(List.of())
+                        : backend.getLoop()
+                                .submitTableRead(() -> coordinator.fetchTable(backend, groupId))
+                                .thenApply(table ->
+                                        findImpliedOffsets(GroupTables.decodeOffsets(table.entries()), renumbered)));
+    }
 
-private static List<CommittedOffset> findImpliedOffsets(List<CommittedOffset> stored, List<StreamInfo> streams) {
-return streams.stream().flatMap(stream -> ImpliedOffsets.findOffsets(stream, stored).stream()).toList();
-}
+    private static List<CommittedOffset> findImpliedOffsets(List<CommittedOffset> stored, List<StreamInfo> streams) {
+        return streams.stream()
+                .flatMap(stream -> ImpliedOffsets.findOffsets(stream, stored).stream())
+                .toList();
+    }
 
-/** Returns the streams that exist, and that the token may read. */
-private List<StreamInfo> listStreams(Map<String, CompletableFuture<Layout>> layouts) {
-return layouts.values().stream().filter(layout -> !layout.isCompletedExceptionally()).map(layout -> layout.join().stream()).filter(stream -> backend.mayRead(stream.name())).toList();
-}
+    /** Returns the streams that exist, and that the token may read. */
+    private List<StreamInfo> listStreams(Map<String, CompletableFuture<Layout>> layouts) {
+        return layouts.values().stream()
+                .filter(layout -> !layout.isCompletedExceptionally())
+                .map(layout -> layout.join().stream())
+                .filter(stream -> backend.mayRead(stream.name()))
+                .toList();
+    }
 
-CompletableFuture<OffsetDeleteResponseData> deleteOffsets(OffsetDeleteRequestData request, ChangeGuard guard) {
+    CompletableFuture<OffsetDeleteResponseData> deleteOffsets(OffsetDeleteRequestData request, ChangeGuard guard) {
         Map<String, CompletableFuture<Layout>> layouts =
                 fetchLayouts(request.topics().stream().map(topic -> topic.name()));
         return waitForLayouts(layouts)
@@ -181,8 +203,12 @@ CompletableFuture<OffsetDeleteResponseData> deleteOffsets(OffsetDeleteRequestDat
                 .submitTableRead(() -> coordinator.fetchTable(backend, request.groupId()))
                 .thenCompose(table -> {
                     Map<String, Set<Integer>> requestedPartitions = collectPartitions(request, reservation);
-                    List<CommittedOffset> stored = GroupTables.decodeOffsets(table.entries()).stream().filter(offset -> request.topics() == null || requestedPartitions.containsKey(offset.topic())).toList();
-List<CommittedOffset> offsets = stored.stream().filter(offset -> request.topics() == null
+                    List<CommittedOffset> stored = GroupTables.decodeOffsets(table.entries()).stream()
+                            .filter(offset ->
+                                    request.topics() == null || requestedPartitions.containsKey(offset.topic()))
+                            .toList();
+                    List<CommittedOffset> offsets = stored.stream()
+                            .filter(offset -> request.topics() == null
                                     || requestedPartitions
                                             .getOrDefault(offset.topic(), Set.of())
                                             .contains(offset.partition()))
@@ -199,9 +225,12 @@ List<CommittedOffset> offsets = stored.stream().filter(offset -> request.topics(
                                     .toList()))
                             .thenApply(current -> {
                                 Map<String, Map<Integer, CommittedOffset>> offsetsByTopic = new TreeMap<>();
-                                Stream.concat(current.stream(), findImpliedOffsets(stored, listStreams(layouts)).stream()).forEach(offset -> offsetsByTopic
-                                        .computeIfAbsent(offset.topic(), _ -> new TreeMap<>())
-                                        .put(offset.partition(), offset));
+                                Stream.concat(
+                                                current.stream(),
+                                                findImpliedOffsets(stored, listStreams(layouts)).stream())
+                                        .forEach(offset -> offsetsByTopic
+                                                .computeIfAbsent(offset.topic(), _ -> new TreeMap<>())
+                                                .put(offset.partition(), offset));
                                 var response = new OffsetFetchResponseData();
                                 if (request.topics() == null) {
                                     offsetsByTopic.forEach((topic, committed) -> response.topics()
@@ -319,19 +348,20 @@ List<CommittedOffset> offsets = stored.stream().filter(offset -> request.topics(
             throw Errors.OFFSET_METADATA_TOO_LARGE.exception();
         }
         return encodeEntry(new CommittedOffset(
-                        stream.name(),
-                        partition.partitionIndex(),
-                        stream.streamId(),
-                        getGeneration(layout),
-                        partition.committedOffset(),
-                        metadata));
+                stream.name(),
+                partition.partitionIndex(),
+                stream.streamId(),
+                getGeneration(layout),
+                partition.committedOffset(),
+                metadata));
     }
 
     private static TableEntry encodeEntry(CommittedOffset offset) {
-return TableCodec.encode(GroupTables.formatKey(offset.topic(), offset.partition()), CommittedOffset.class, offset);
-}
+        return TableCodec.encode(
+                GroupTables.formatKey(offset.topic(), offset.partition()), CommittedOffset.class, offset);
+    }
 
-private Map<String, CompletableFuture<Layout>> fetchLayouts(Stream<String> topics) {
+    private Map<String, CompletableFuture<Layout>> fetchLayouts(Stream<String> topics) {
         return topics.distinct().collect(Collectors.toMap(Function.identity(), backend::fetchLiveLayout));
     }
 

@@ -147,10 +147,10 @@ public final class GroupCoordinator {
         }
 
         boolean hasOffset(String key) {
-return offsetKeys.contains(key);
-}
+            return offsetKeys.contains(key);
+        }
 
-/** {@code keys} need not exist. */
+        /** {@code keys} need not exist. */
         CompletableFuture<Void> removeOffsets(Backend requester, List<String> keys) {
             List<TableEntry> removals = keys.stream()
                     .filter(offsetKeys::remove)
