@@ -8,6 +8,7 @@ import io.tierstream.bench.load.EventSink;
 import io.tierstream.bench.load.Flow;
 import io.tierstream.bench.load.Shard;
 import io.tierstream.bench.load.WriterSet;
+import io.tierstream.bench.payload.PayloadFormat;
 import io.tierstream.bench.scenario.IngestScenario;
 import io.tierstream.bench.scenario.KafkaBenchmark;
 import io.tierstream.bench.scenario.Measurement;
@@ -42,7 +43,9 @@ public final class KafkaIngest implements KafkaBenchmark {
     private static final int MAX_CONSUMER_COUNT = 4;
 
     /** Kafka's producer takes several times as long for an event as tierstream's writer, on the calling thread. */
-    private static final int SEND_COST_FACTOR = 4;
+    private static final int RANDOM_EVENTS_PER_SECOND_PER_THREAD = 100_000;
+
+    private static final int JSON_EVENTS_PER_SECOND_PER_THREAD = 18_750;
 
     /** Kafka is fastest with a short log, whose pages it reuses. This is the size of one replica of all partitions. */
     private static final long MIN_RETAINED_BYTES = 1_300_000_000;
@@ -99,6 +102,17 @@ public final class KafkaIngest implements KafkaBenchmark {
         }
     }
 
+    /** Returns the number of generator threads that one process needs for {@code rate}, at most one for two cores. */
+    private static int chooseThreadCount(long rate, PayloadFormat format) {
+        int ratePerThread = format == PayloadFormat.RANDOM
+                ? RANDOM_EVENTS_PER_SECOND_PER_THREAD
+                : JSON_EVENTS_PER_SECOND_PER_THREAD;
+        return Math.clamp(
+                Math.ceilDiv(rate, ratePerThread),
+                1,
+                Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
+    }
+
     private static Report runLoad(
             BenchOptions options, RunSettings settings, BenchCluster cluster, Topic topic, @Nullable Path resultFile)
             throws IOException, InterruptedException {
@@ -132,8 +146,7 @@ public final class KafkaIngest implements KafkaBenchmark {
                     options,
                     settings,
                     subject,
-                    Measurement.chooseThreadCount(
-                            options.rate() * SEND_COST_FACTOR / shard.count(), options.payloadFormat()));
+                    chooseThreadCount(options.rate() / shard.count(), options.payloadFormat()));
             int consumerCount = Math.min(shard.countOwnItems(partitionCount), MAX_CONSUMER_COUNT);
             measurement.addTailConsumer(IntStream.range(0, consumerCount)
                     .<IntPredicate>mapToObj(index -> partition -> {
