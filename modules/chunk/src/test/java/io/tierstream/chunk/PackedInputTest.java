@@ -15,9 +15,11 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.template.TemplateTrainer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import net.jqwik.api.Example;
@@ -27,6 +29,7 @@ import net.jqwik.api.Property;
 /** Values that their writers have packed are stored plain. */
 class PackedInputTest {
     private static final int PLAIN_SLOT = -1;
+    private static final int PACKED_HEADER_BYTES = 5;
 
     @Property(tries = 20, seed = "1")
     void storesAnyMixOfPlainAndPackedValues(@ForAll long seed) {
@@ -49,6 +52,37 @@ class PackedInputTest {
         assertThat(SliceFixture.decodeEvents(chunk, 0)).isEqualTo(fixture.events());
         assertThat(chunk.slices().get(0).recordBytes())
                 .isEqualTo(fixture.createInput().getRecordBytes());
+    }
+
+    /** A container validates only the header, so a frame may be undecodable, or decode to fields that no encoder writes. */
+    @Property(tries = 40, seed = "3")
+    void storesWhatATailReaderGetsForAnyFrameAndDictionary(@ForAll long seed) {
+        var random = new Random(seed);
+        var generator = new JsonGenerator(random, 0.02);
+        Bytes dictionary = trainTemplates(generator);
+        Bytes[] dictionaries = {dictionary, Bytes.wrap(replaceBytes(random, dictionary.getArray().clone(), 0))};
+        int endSlot = random.nextInt(1, 3);
+        SliceFixture fixture = SliceFixture.create(
+                1 + random.nextInt(600),
+                index -> TelemetryGenerator.createKey(random.nextInt(30)),
+                index -> generator.generateValue());
+        List<Bytes> tailValues = new ArrayList<>();
+        SliceInput input = createPackedInput(fixture, dictionaries, index -> {
+            byte[] packed = PackedValue.packValue(dictionary, fixture.events().get(index).value().getArray());
+            ByteBuf buffer = Unpooled.wrappedBuffer(replaceBytes(random, packed, PACKED_HEADER_BYTES));
+            int slot = random.nextInt(endSlot);
+            PackedValue.setSlot(buffer, 0, slot);
+            try (var decompressor = PackedValue.openDecompressor()) {
+                tailValues.add(Bytes.wrap(decompressor.copyValue(dictionaries[slot], buffer, 0)));
+            }
+            return packed;
+        });
+
+        EncodedChunk chunk = SliceFixture.writeInputs(
+                StreamConfig.DEFAULT.withColumns(List.of(), random.nextBoolean() ? Storage.ROWS : Storage.COLUMNS),
+                List.of(input));
+
+        assertThat(SliceFixture.decodeEvents(chunk, 0)).extracting(StoredEvent::value).isEqualTo(tailValues);
     }
 
     @Property(tries = 20, seed = "2")
@@ -108,17 +142,35 @@ class PackedInputTest {
                 PackedValue.MAX_DICTIONARY_BYTES);
     }
 
-    /** Makes a block of each event, whose value is packed with the dictionary in the slot that {@code slots} gives for its index. */
+    /** Replaces up to three bytes of {@code bytes} from {@code startIndex} on, and returns the array. */
+    private static byte[] replaceBytes(Random random, byte[] bytes, int startIndex) {
+        for (int count = random.nextInt(4); count > 0; count--) {
+            bytes[random.nextInt(startIndex, bytes.length)] = (byte) random.nextInt();
+        }
+        return bytes;
+    }
+
+    /** Packs each value with the dictionary in the slot that {@code slots} gives for its event's index. */
     private static SliceInput packValues(SliceFixture fixture, Bytes[] dictionaries, IntUnaryOperator slots) {
+        return createPackedInput(fixture, dictionaries, index -> {
+            int slot = slots.applyAsInt(index);
+            if (slot == PLAIN_SLOT) {
+                return null;
+            }
+            byte[] packed = PackedValue.packValue(dictionaries[slot], fixture.events().get(index).value().getArray());
+            PackedValue.setSlot(Unpooled.wrappedBuffer(packed), 0, slot);
+            return packed;
+        });
+    }
+
+    /** Makes a block of each event. {@code packedValues} gives the packed value for an event's index, or null for a plain one. */
+    private static SliceInput createPackedInput(SliceFixture fixture, Bytes[] dictionaries, IntFunction<byte[]> packedValues) {
         ByteBuf blocks = Unpooled.buffer();
         for (int index = 0; index < fixture.events().size(); index++) {
             StoredEvent event = fixture.events().get(index);
-            int slot = slots.applyAsInt(index);
             byte[] record = event.encodeRecord();
-            if (slot != PLAIN_SLOT) {
-                byte[] packed =
-                        PackedValue.packValue(dictionaries[slot], event.value().getArray());
-                PackedValue.setSlot(Unpooled.wrappedBuffer(packed), 0, slot);
+            byte[] packed = packedValues.apply(index);
+            if (packed != null) {
                 record = EventRecord.encode(
                         event.key() == null ? null : event.key().getArray(),
                         packed,

@@ -260,6 +260,19 @@ class AutoScalingTest {
     }
 
     @Test
+    void addedStoreGetsNoLoadWhileTheOthersHaveCapacity() {
+        cluster.createStream("fleet");
+        setUniformLoad("region", 5000, 120e6);
+        runForSeconds(10);
+
+        cluster.startNode(4);
+
+        assertLayoutStaysFor(30);
+        assertThat(getLoadsByNode()).containsOnlyKeys(1, 2, 3);
+        assertLoadsAreBalanced(getLoadsByNode().values());
+    }
+
+    @Test
     void loadMovesToAddedStoreWithoutChangingBoundaries() {
         cluster.createStream("fleet");
         setUniformLoad("region", 5000, 120e6);
