@@ -98,6 +98,7 @@ Requiring only the latest witness would make it linear, but a copy that was made
 
 Writing both at once would save a PUT of latency. But a copy of the bucket that is made between the record's creation and the end of the upload has the head, and lacks the chunk.
 Every later check passes on it, since those require records and not chunks, and the events have left the journal. Requiring the chunks too is the mechanism that the chain replaced.
+The order protects only against a copy of one moment. One that is made key by key can list `data/` before an upload and `fence/` after its record, and passes if no later record follows. This is from reading.
 
 So the latency stays, but it need not limit throughput: a window holds its part of the memory budget until it is confirmed, only so that a lost write can be repeated from memory.
 Releasing it after the PUT, and encoding the window again from the journal in that rare case, is not built.

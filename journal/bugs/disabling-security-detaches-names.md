@@ -14,13 +14,14 @@ of a principal `7`. Forbidding the change would make the enabling of security ir
 write of an owner record, and a store without security refuses that write while the object exists. An earlier release's file `tokens` counts as the file `secured`.
 The file stays, since a node serves from its journal while the bucket is unreachable. A field in the manifests would need all of them rewritten when security is disabled.
 
-**Limit.** A bucket that only earlier releases have used does not record the mode, and a cluster without security could have stored the same names. Its restore is not checked.
+**Limit.** A bucket that only earlier releases have used does not record the mode. Its restore is not checked, and its groups then start anew.
 
-1. A secured cluster of format 3 stores the group `g` of the principal `p` as `p/g`. A cluster without security stores its group `p/g` in the same way, which the runbook relies on.
-2. The only other trace is `revoked/`. A secured cluster that has revoked no token has no such object, and one that disabled security under an earlier release keeps them.
-3. So two buckets are equal, of which one must restore without security. Writer ids do not matter, since a restore keeps no writer entry from before format 4.
+1. Its manifests can show that it once had security. No earlier release lets a cluster without security start a reader group `p/g`, and only a secured one stores a Kafka group as `p/kafka-group/g`. `revoked/` is a third trace.
+2. They do not show that it still had. A cluster that disabled security under an earlier release keeps all three, and must restore without it.
+3. Writer ids do not matter, since a restore keeps no writer entry from before format 4.
 
-Refusing every old bucket with a slash in a group name would need an override, and stop a documented restore. This argument is from reading, and has not been checked.
+So a refusal is possible, and would be wrong only for a cluster that has disabled security. It needs an override for that case, and is not built.
+The first version of this argument assumed that any cluster could have stored such names; a model reviewer refuted that from the code of format 3.
 
 **Tests.** The two runbook tests of `EnablingSecurityTest`, and `DataDirectoryTest`.
 
