@@ -60,7 +60,9 @@ class PackedInputTest {
         var random = new Random(seed);
         var generator = new JsonGenerator(random, 0.02);
         Bytes dictionary = trainTemplates(generator);
-        Bytes[] dictionaries = {dictionary, Bytes.wrap(replaceBytes(random, dictionary.getArray().clone(), 0))};
+        Bytes[] dictionaries = {
+            dictionary, Bytes.wrap(replaceBytes(random, dictionary.getArray().clone(), 0))
+        };
         int endSlot = random.nextInt(1, 3);
         SliceFixture fixture = SliceFixture.create(
                 1 + random.nextInt(600),
@@ -68,7 +70,8 @@ class PackedInputTest {
                 index -> generator.generateValue());
         List<Bytes> tailValues = new ArrayList<>();
         SliceInput input = createPackedInput(fixture, dictionaries, index -> {
-            byte[] packed = PackedValue.packValue(dictionary, fixture.events().get(index).value().getArray());
+            byte[] packed = PackedValue.packValue(
+                    dictionary, fixture.events().get(index).value().getArray());
             ByteBuf buffer = Unpooled.wrappedBuffer(replaceBytes(random, packed, PACKED_HEADER_BYTES));
             int slot = random.nextInt(endSlot);
             PackedValue.setSlot(buffer, 0, slot);
@@ -82,7 +85,9 @@ class PackedInputTest {
                 StreamConfig.DEFAULT.withColumns(List.of(), random.nextBoolean() ? Storage.ROWS : Storage.COLUMNS),
                 List.of(input));
 
-        assertThat(SliceFixture.decodeEvents(chunk, 0)).extracting(StoredEvent::value).isEqualTo(tailValues);
+        assertThat(SliceFixture.decodeEvents(chunk, 0))
+                .extracting(StoredEvent::value)
+                .isEqualTo(tailValues);
     }
 
     @Property(tries = 20, seed = "2")
@@ -157,14 +162,16 @@ class PackedInputTest {
             if (slot == PLAIN_SLOT) {
                 return null;
             }
-            byte[] packed = PackedValue.packValue(dictionaries[slot], fixture.events().get(index).value().getArray());
+            byte[] packed = PackedValue.packValue(
+                    dictionaries[slot], fixture.events().get(index).value().getArray());
             PackedValue.setSlot(Unpooled.wrappedBuffer(packed), 0, slot);
             return packed;
         });
     }
 
     /** Makes a block of each event. {@code packedValues} gives the packed value for an event's index, or null for a plain one. */
-    private static SliceInput createPackedInput(SliceFixture fixture, Bytes[] dictionaries, IntFunction<byte[]> packedValues) {
+    private static SliceInput createPackedInput(
+            SliceFixture fixture, Bytes[] dictionaries, IntFunction<byte[]> packedValues) {
         ByteBuf blocks = Unpooled.buffer();
         for (int index = 0; index < fixture.events().size(); index++) {
             StoredEvent event = fixture.events().get(index);
