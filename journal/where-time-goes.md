@@ -45,3 +45,5 @@ because a server sends nearly the 120 MB/s at which its tunnel saturates. Even t
 
 The controller now loads as few containers as it needs, and writers batch by round-trip time. One machine has no network that saturates before a loop does.
 On the same 24 servers, does the load spread far enough, and which waits remain?
+
+That run was worse than the first, and the packer was changed for it. Two clusters differ by more than many changes, so a third runs the old and the new build on the same machines.
