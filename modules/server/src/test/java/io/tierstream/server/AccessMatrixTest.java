@@ -92,6 +92,7 @@ class AccessMatrixTest {
             "Subscribe",
             "GetSegmentTails",
             "GetTailsAfterTime",
+            "FindTimeOffsets",
             "GetStreamTotals",
             "GetUntieredSealedSegments",
             "GetJournalSegments",

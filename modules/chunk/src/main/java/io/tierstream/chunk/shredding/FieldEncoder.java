@@ -51,8 +51,8 @@ final class FieldEncoder {
         } else if (kind == Edge.Kind.HEX && length > 0 && length <= HEX_GROUP_DIGITS * MAX_HEX_GROUP_COUNT) {
             formats.addEntry(length, keyNumber);
             for (int index = startIndex, group = 0; index < endIndex; index += HEX_GROUP_DIGITS) {
-                long number =
-                        parseHex(Words.getWord(value, index)) >>> 4 * Math.max(0, index + HEX_GROUP_DIGITS - endIndex);
+                long number = parseHex(Words.getWord(value, index))
+                        >>> (4 * Math.max(0, index + HEX_GROUP_DIGITS - endIndex));
                 numbers[group++].addEntry(number, keyNumber);
             }
         } else if (Arrays.equals(value, startIndex, endIndex, texts.array(), lastTextIndex, texts.writerIndex())) {
