@@ -45,7 +45,7 @@ final class FieldDecoder {
     private int printHex(int length, int keyNumber, byte[] output, int index) {
         for (int offset = 0; offset < length; offset += HEX_GROUP_DIGITS) {
             long number = numbers[offset / HEX_GROUP_DIGITS].readEntry(keyNumber)
-                    << 4 * Math.max(0, offset + HEX_GROUP_DIGITS - length);
+                    << (4 * Math.max(0, offset + HEX_GROUP_DIGITS - length));
             long shorts = (number | number << 16) & 0x0000ffff0000ffffL;
             long bytes = (shorts | shorts << 8) & 0x00ff00ff00ff00ffL;
             Words.setWord(
