@@ -8,8 +8,6 @@ snapshot that it finds, and returns the files that each `append` added. It thus 
 **Fix.** The snapshot is stored as an `overwrite`, which is what it is to a reader without its predecessors, and Spark refuses it in the first batch.
 That alone was not enough: for a snapshot that adds no file, Spark plans no batch and never reads the label, which the test showed in a later run.
 So each version also has a parent with the same manifest list, and Spark refuses the step to its child.
-Keeping the snapshots would make the read work, but ties a version's validity to files of earlier ones.
+A version now also [keeps append snapshots](../typed-columns.md#incremental-reads), and this pair starts only a history that lacks the table's beginning.
 
-**Test.** `IcebergTableIT` starts a streaming read of every snapshot that Spark reads. While the table changes, Spark can fail on the removed snapshot first.
-
-**Cost.** A second, short snapshot entry in each metadata file.
+**Test.** `IcebergTableIT` continues one streaming read through all its faults and expects every row once. After a restore, both that read and a new one must fail.
