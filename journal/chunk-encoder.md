@@ -85,3 +85,47 @@ profile are the kernel's copy, wake-ups and page allocation, and writes already 
 
 The first guess was that the match finder only mispredicted branches, and that masks would make it four times faster. They removed a
 third. What remains is spread evenly over the comparison, the boundaries and the sequences, and about equals the entropy stage.
+
+## Packed values
+
+Values now reach tiering packed. Before, a side thread unpacked each for 1.8 µs, and tiering took 2.9 µs at 1,200,000 events/s. The goal was 2.2 µs for both. **It is missed.**
+
+On a quiet 32-core machine, three nodes at 1,200,000 telemetry events/s, alternating runs. The time is that of the tiering threads, on hyperthreads with busy siblings.
+
+| Matches from | µs an event | Stored / values |
+| --- | --- | --- |
+| The search | 3.85, 4.23, 3.83 | 0.096, 0.095, 0.095 |
+| The values' paths through their templates | 3.47, 3.58, 3.66 | 0.093, 0.093 |
+
+| Part of that | Share |
+| --- | --- |
+| zstd's entropy stage, about 45 sequences an event | 33% |
+| Decoding | 24% |
+| Sequences from the templates, or the search for a page with an untraced value | 20% |
+| Scanning the window, mostly misses of the cache and the TLB | 12% |
+| Keys, the other columns, page headers and the footer | 11% |
+
+So the entropy stage and decoding alone take 2.0 µs. Both follow from storing plain text in standard zstd frames, which SQL engines need.
+
+One thread on that machine, beside four others, median of six passes over a cold window; the last two rows are opt-in:
+
+| Input and storage | Write, µs | Read, µs | Heap, bytes an event |
+| --- | --- | --- | --- |
+| Plain, rows | 2.24 | 0.95 | 35; 171 before |
+| Packed, rows | 2.53 | 0.85 | 46 |
+| Packed, rows, three declared columns | 7.75 | 0.78 | 1,182 |
+| Packed, columns, with verification | 8.05 | 2.76 | 414 |
+
+The other changes were compared on a machine with a load average of 50 to 110, where versions alternated in one JVM and single passes differed by 30%:
+
+| Change | Result |
+| --- | --- |
+| Matches only at the start of a field | 98.4 stored bytes against the search's 96.4, since a 32-digit id changes in its middle. A coarse search in long fields gave 95.5. |
+| Sequences in zstd's layout, without a second pass | 3.79 against 4.14 µs. It first stored 97.6 bytes, because a row's last two bytes were too short for a match of their own. |
+| Two short loops instead of one of 80 instructions with spills | 3.48 against 3.28; not kept |
+| Loading packed values before decoding them | 3.78 against 3.85; not kept |
+| A window whose blocks are already grouped by segment | 3.57 against 4.10. That bounds the gain of grouping them in the first scan, which needs a copy of the window; not built |
+| Pooled zstd contexts and native buffers | Page faults of tiering fell from 13,000-21,000 a second to 2,100, on the quiet machine. Each freed block had also interrupted the event loops. |
+
+**The wrong guess** was that templates would make matches nearly free. A step costs almost as much as searching its 18 bytes, and the gain is a tenth of the encoder.
+Uploads are still not paced, since that [gained nothing](fleet.md) on separate machines.

@@ -82,9 +82,9 @@ final class DecimalFormats {
     /** Returns the 8 digits of {@code number} in the bytes of a word, the most significant in the lowest. */
     private static long splitDigits(int number) {
         long halves = number / 10_000 | (long) (number % 10_000) << 32;
-        long hundreds = (halves * 10_486 >>> 20) & 0x7f0000007fL;
+        long hundreds = ((halves * 10_486) >>> 20) & 0x7f0000007fL;
         long pairs = hundreds | (halves - 100 * hundreds) << 16;
-        long tens = (pairs * 103 >>> 10) & 0x000f000f000f000fL;
+        long tens = ((pairs * 103) >>> 10) & 0x000f000f000f000fL;
         return tens | (pairs - 10 * tens) << 8;
     }
 
