@@ -33,7 +33,36 @@ ZGC removes the pauses but not the tail: it takes more CPU, and the loops had mo
 
 Of a pause with four threads, copying about 6 MB of survivors took 4.0 ms, roots 2.1, and the serial steps 2.0. The survivors are what is in flight, so a larger young
 generation makes pauses rarer by more than it makes them longer. With 100 MB, the nodes were paused for 34 ms a second in all at 1,200,000 events/s; with 460 MB,
-for 15 ms at 1,600,000. It is now 256 MB.
+for 15 ms at 1,600,000. It is now 256 MB. With that, and less allocation in tiering and checkpoints, one run at 1,200,000 had 0.8 pauses a second instead of 3.4, of 7.5 ms at the median.
+
+## What remains
+
+Milliseconds a second in iterations of over 3 ms, summed over threads, with short slices. The run at 1,200,000 events/s had CPU steal, and that at 1,600,000 had the larger young generation.
+
+| Cause | 600,000/s | 1,200,000/s | 1,600,000/s |
+| --- | --- | --- | --- |
+| The generator's client loops wait for a core | 52 | 1,784 | 3,293 |
+| Container loops wait for a core | 24 | 297 | 403 |
+| Container loops have many short steps | 17 | 161 | 367 |
+| Container loops are paused by the collector | 35 | 75 | 28 |
+| Journal loops wait for a core | 30 | 45 | 71 |
+| Busy cores of 32 | 18 | 24 | 24 |
+| Append p99, ms | 30, in 5 s | 117 | 1,090 |
+
+So from 1,200,000 events/s the machine is short of CPU, at 15 to 20 µs an event, and the writers' process suffers first. Short slices for its loops did not help there,
+nor did avoiding the core that takes the disk's interrupts. About seven cores stay idle, because this kernel packs threads on few cores.
+
+A suspected cause: each node had its own session, and the kernel's autogroups divide the CPU equally among sessions. All of the generator's threads then weigh as much as one node,
+and a low priority of tiering does not yield to them. A temporary cluster now stays in its parent's session, as the Kafka brokers of the benchmarks do. That gain is not measured by itself. One later run at 1,200,000 events/s,
+with this and other changes and without the prototype's log, had a p50 of 9.5 ms and a p99 of 26.
+
+| Other measurement | Result |
+| --- | --- |
+| Journal loops and disk threads | 1.3 µs an event at 1,200,000 events/s, and 0.9 at 1,600,000, against a budget of 0.7. Their CPU follows the number of syncs, not of events |
+| TLS and tokens | 25.5 cores in all against 20.3 at 900,000 events/s, with a p99 of 46 against 18 ms. Most of the difference is on the container loops. The highest rates were not compared |
+| No side thread, in phases at 900,000 events/s | The same server CPU, and a p50 of 9.4 against 9.9 ms. The run with random values, for which it was built, saturated the disk and decided nothing, so it stays |
+| No allowed poll delays, in the same run | The generator took 0.9 cores more, for the same p50, so writers, readers and the Kafka listener keep them. The journal has none |
+| Polls 100 and 200 µs apart instead of 200 and 500 | p50 0.4 ms lower, for 0.3 server cores; not kept |
 
 ## The compiler
 
