@@ -1,5 +1,6 @@
 package io.tierstream.bench.payload;
 
+import io.tierstream.protocol.schema.TypeId;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.nio.ByteBuffer;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public enum PayloadFormat {
     /** A binary stamp and incompressible bytes. */
+    @TypeId(0)
     RANDOM {
         @Override
         public Function<EventStamp, byte[]> createEncoder(long seed, List<String> keys, int valueBytes) {
@@ -38,15 +40,19 @@ public enum PayloadFormat {
     },
 
     /** Truck telemetry as JSON. */
+    @TypeId(1)
     TELEMETRY,
 
     /** Structured log records as JSON. */
+    @TypeId(2)
     LOGS,
 
     /** Telemetry and log records in turn, for 20 s each. */
+    @TypeId(3)
     ALTERNATING,
 
     /** The events of a {@link PayloadFile}, which has the encoder. */
+    @TypeId(4)
     FILE {
         @Override
         public Function<EventStamp, byte[]> createEncoder(long seed, List<String> keys, int valueBytes) {
