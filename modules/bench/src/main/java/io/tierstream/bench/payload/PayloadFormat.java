@@ -1,8 +1,8 @@
 package io.tierstream.bench.payload;
 
-import io.tierstream.protocol.schema.TypeId;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.schema.TypeId;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
