@@ -5,7 +5,7 @@
 Every writer sends each loaded container its own requests, and every loaded container cuts its own entries. A store spread any load over its
 four containers, so that 50,000 events/s took 5.5 cores.
 
-## Decision
+## The first decision
 
 Stores stay evenly loaded. Within one, `ContainerPacker` activates a container for each 300 MB/s of load or 500 segments, or when the active loops
 exceed 85% of a core for three rounds. It empties one after 30 s of spare capacity. Memory and journal space follow the load (`LoadShares`), and
@@ -69,3 +69,59 @@ A container that was added for CPU is still emptied only when the loops' sum fit
 
 **The price** is less headroom for a burst. When `--payload alternating` changes its shape, values arrive unpacked until a new dictionary is offered, and the one container compresses whole
 entries. At 400,000 events/s, the 5 s around a change had a p99 of 76 and 92 ms, against 12 to 14 between them.
+
+## Packing the whole cluster, within a second
+
+### Problem
+
+Stores stayed evenly loaded, so 400,000 telemetry events/s took 12.8 server cores on 12 nodes, against about 6 on three. Capacity also came late. Polls were 750 ms apart, a report that took over 1.5 s was dropped,
+a container was added after three polls at 85%, and splits restarted the balancer's observation.
+
+### Decision
+
+- The controller polls every 250 ms. `LoadTracker` keeps moving averages for each segment, and successors inherit them, so no plan waits for the reports to show the previous one.
+- `ContainerDemand` counts the containers of the cluster from two measurements: the loops' CPU, and the time from arrival to commit. No limit is in bytes.
+- A split stays in its container unless that is over its share. A move takes a run of neighbours, preferably one that extends a run of the target.
+- Cold neighbours merge up to 0.6 of the target instead of 0.4. After a simulated rush from 136 to 1,536 segments, that alone left 417. Waiting an eighth of the delay for neighbours that cool later left 328,
+  and merging each cold stretch from its start 133. `bench rush` was not repeated.
+
+### Measurements
+
+`bench ingest --payload telemetry` on a quiet 32-core machine, 12 s measured after a warm-up of 20 to 30 s. Every row is one run. Other changes to the append path landed between the steps, so only the rows of one step can be compared.
+
+| Step | Nodes | Events/s | Loaded containers | Server cores | p99 ms | p99 in the first five seconds |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 3 | 600,000 | | 6.5 | 17.0 | 369, 141, 148, 169, 76 |
+| | 3 | 1,400,000 | | 13.0 | 3,244 | 606, 1,155, 1,073, 823, 91 |
+| | 12 | 400,000 | | 12.8 | 26.2 | 1,171, 1,147, 709, 506, 643 |
+| First version, on the same base | 3 | 600,000 | 3 | 7.3 | 17.2 | 356, 195, 120, 72, 44 |
+| | 3 | 1,400,000 | 9 | 13.1 | 1,028 | 614, 1,303, 2,376, 2,081, 1,343 |
+| | 12 | 400,000 | 12 | 13.7 | 86.5 | 1,827, 2,490, 3,965, 3,768, 3,523 |
+| Shrinks after 1.5 s, to 70% | 3 | 400,000 | 3 | 6.3 | 13.2 | 332, 178, 46, 40, 46 |
+| | 12 | 400,000 | 5 | 11.2 | 37.6 | 733, 281, 207, 338, 344 |
+| Final | 3 | 400,000 | 3 | 5.95 | 11.0 | 88, 37, 22, 12, 16 |
+| | 12 | 400,000 | 3 | 7.76 | 17.3 | 137, 29, 16, 20, 19 |
+| | 3 | 1,200,000 | 5 | 11.3 | 27.0 | 93, 65, 38, 16, 21 |
+
+The first version gained nothing by itself. Its ramps were limited by uncompiled code, and it never packed 12 nodes. The final ramps owe an unknown part to the node's warm-up and the cheaper append path.
+
+Twelve nodes now take 1.30 times the CPU of three, but miss their p99. Five idle nodes use 0.14 cores each, and four that are only replicas 0.45. Without one second at 55 ms and one at 29, each measured second had a p99 of 9 to 13 ms; their cause is not known.
+
+Two variants were measured against the final rules, and neither is the default:
+
+| Variant | Events/s | Server cores | p50, p99 ms | Price |
+| --- | --- | --- | --- | --- |
+| At least one loaded store instead of three | 50,000 | 2.43 instead of 3.62 | 4.1, 7.6 instead of 3.2, 5.7 | Latency; a failure stalls every key, and its successor runs uncompiled code |
+| A segment target of 16 MB/s instead of 4 | 1,200,000 | 10.2 instead of 11.3 | 7.7, 15.2 instead of 8.9, 27.0 | 143 segments instead of 570 for a reader group to divide |
+
+### Wrong guesses
+
+- **That CPU is proportional to load.** A loop used 49% of a core at 33,000 events/s and 55% at 133,000. Extrapolating CPU by the growth of the load activated seven containers where three sufficed, and a shrink to 70% stopped at five.
+  The forecast now follows the CPU's own trend, and a shrink may reach 80% in the proportional case.
+- **That load divided by CPU measures a container's capacity.** With a nearly constant CPU, that makes every imbalance stable. It now counts only for a loop that is busy and well above the others.
+- **That another container on each store helps against late commits.** On 24 servers at 2,000,000 events/s, the delay was the network's. The rule doubled the containers at 35 to 46% CPU, a server sent 26,400 packets a second
+  instead of 18,700, and the p99 rose from 63 to 120 ms. Late commits now add only stores without load.
+- **That this fix sufficed.** The next run on 24 servers still reached 44 containers. A slow store without load raised the count by one, the choice by containers for each weight gave that one to a healthy store, and the
+  step repeated. Stores are now ordered by their count of containers first. `HealthTest` reproduces it; the fleet has not run since. In that run, six servers carried 16 to 51 MB/s beside others at their limit of 117, some of them with little steal.
+  How much of that was this defect, and how much their weights, is not known.
+- **That any store without load is relief.** A starved replica made its owners late, and received their segments before its own weight had fallen. A store that has just become late is no longer activated.

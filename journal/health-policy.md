@@ -46,6 +46,9 @@ Nine nodes on a quiet 32-core machine, 80,000 JSON events/s, one run of each fau
 | Stopped for 50 of every 100 ms | 2.1 s |
 | Stopped for 150 of every 300 ms | 3.1 s |
 
+With an eighth of a core and journals of 1 GiB, the worst 10 s of a minute had 79,738 of 80,000 events/s. With a zone down and a twentieth of a core, the p99 was 6 ms while the node owned no key, against
+8 ms before the fault. In that run the node first [attracted load](container-packing.md#wrong-guesses-1), and appends took up to 2.4 s; the run was not repeated after that fix.
+
 ## Rejected options
 
 None of these was built.
@@ -58,7 +61,7 @@ None of these was built.
 ## Wrong guesses
 
 - **That an idle node on an eighth of a core looks healthy.** Beside 7 busy loops, a sleeping thread woke 3.7 ms late on average, against 0.3 ms.
-- **That a slow node still cost the others after its load had left.** Their median rose from 3 to 19 ms. The test had put its busy loops on the one core that handles the disk's interrupts.
+- **That a slow node still cost the others after its load had left.** Their median rose from 3 to 19 ms. The test had put its busy loops on the one core that handles the disk's interrupts. In the case with a zone down, moving them to another core took the p99 from 62 to 6 ms.
 - **That the probe may draw random intervals.** Four store tests depend on the random delay before a recovered window is tiered. The intervals now follow the golden section, which also cannot lock onto a periodic stall.
 
 ## Limits

@@ -121,7 +121,7 @@ final class Leader {
         this.containers = containers;
         this.statusBuilder = new StatusBuilder(state.getCluster(), detector, health);
         this.proposer = new Proposer(loop, log, () -> state.getView().featureLevel());
-        var placement = new Placement(state, detector::isContainerReady, health::getWeight);
+        var placement = new Placement(state, detector::isContainerReady, health::getWeight, health::isSuspect);
         this.membership = new MembershipManager(
                 config,
                 state.getCluster(),

@@ -78,6 +78,8 @@ class HealthTest {
     @Test
     void slowNetworkNeverLeavesASecondContainerOnAStore() {
         containers.commitLatencyNanos = _ -> 12_000_000;
+        cluster.nodes.values().forEach(node -> node.work = createReport(new Delays(12_000, 200, 500, 100), 0));
+        cluster.nodes.get(7).work = createReport(new Delays(60_000, 200, 500, 100), 0);
         containers.cpuPercent = _ -> 95;
         runForSeconds(5);
         assertThat(countLoadedContainers()).isGreaterThan(NODE_COUNT);
@@ -86,6 +88,9 @@ class HealthTest {
         runForSeconds(20);
         assertThat(countLoadedContainers()).isEqualTo(NODE_COUNT);
         assertThat(getLoadsByNode()).hasSize(NODE_COUNT);
+        long epoch = cluster.getLayout("fleet").epoch();
+        runForSeconds(30);
+        assertThat(cluster.getLayout("fleet").epoch()).isEqualTo(epoch);
 
         cluster.nodes.get(5).work = createReport(new Delays(3000, 10_000, 10_000, 100), 0);
         runForSeconds(10);
@@ -123,6 +128,37 @@ class HealthTest {
         runForSeconds(10);
         assertThat(containers.slowNodeIds).isEmpty();
         assertThat(listProblems()).isEmpty();
+    }
+
+    @Test
+    void starvedReplicaReceivesNoLoadFromTheStoresThatItDelays() {
+        int slowId = IntStream.rangeClosed(1, NODE_COUNT)
+                .filter(nodeId -> !getLoadsByNode().containsKey(nodeId))
+                .findFirst()
+                .orElseThrow();
+
+        cluster.nodes.get(slowId).work = createReport(STARVED, 0);
+        containers.commitLatencyNanos = _ -> 50_000_000;
+
+        for (int step = 0; step < 40; step++) {
+            runForSeconds(0.25);
+            assertThat(getLoadsByNode()).doesNotContainKey(slowId);
+        }
+        assertThat(getLoadsByNode()).hasSize(NODE_COUNT - 1);
+    }
+
+    @Test
+    void segmentsAndContainersReturnToTheirCountsAfterARush() {
+        int segmentCount = cluster.getLayout("fleet").segments().size();
+        setLoad(3000e6);
+        runForSeconds(10);
+        assertThat(cluster.getLayout("fleet").segments()).hasSizeGreaterThan(5 * segmentCount);
+
+        setLoad(300e6);
+        runForSeconds(45);
+
+        assertThat(cluster.getLayout("fleet").segments()).hasSizeLessThan(segmentCount * 5 / 4);
+        assertThat(countLoadedContainers()).isEqualTo(3);
     }
 
     @Test

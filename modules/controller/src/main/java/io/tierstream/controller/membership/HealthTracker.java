@@ -138,6 +138,12 @@ public final class HealthTracker {
         return store == null ? 1 : isOnProbation(store) ? 0 : store.weight.getWeight();
     }
 
+    /** Returns whether a store has just become late, so that its weight may be about to fall. */
+    public boolean isSuspect(int nodeId) {
+        Store store = stores.get(nodeId);
+        return store != null && store.weight.isSuspect();
+    }
+
     /** Returns the nodes that would delay commits as journal replicas. */
     public List<Integer> listSlowNodeIds() {
         List<Integer> nodeIds = new ArrayList<>();

@@ -75,6 +75,11 @@ final class StoreWeight {
         return getWeight() == 0 ? cause : null;
     }
 
+    /** Returns whether the store has been late too briefly for its weight to show that. */
+    boolean isSuspect() {
+        return lateNanos > 0 && lateNanos < PROBLEM_NANOS;
+    }
+
     boolean isProblem() {
         return getWeight() == 0 && lateNanos >= PROBLEM_NANOS;
     }

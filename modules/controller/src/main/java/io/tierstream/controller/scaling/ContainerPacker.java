@@ -19,6 +19,10 @@ final class ContainerPacker {
 
     private static final double MIN_EXCHANGE_GAIN = 1.25;
 
+    /** The count comes before the weight: a second container on a healthy store adds packets to a link that may be full. */
+    private static final Comparator<Store> BY_FILL =
+            Comparator.comparingInt(Store::countActive).thenComparingDouble(store -> -store.weight());
+
     private final ContainerDemand demand;
 
     ContainerPacker(long pollIntervalNanos) {
@@ -48,12 +52,11 @@ final class ContainerPacker {
         }
         boolean activated = false;
         for (List<Store> targets = listTargets(stores); !targets.isEmpty(); targets = listTargets(stores)) {
-            Store target = Collections.min(targets, Comparator.comparingDouble(store -> computeFill(store, 1)));
+            Store target = Collections.min(targets, BY_FILL);
             Store source = findFullestStore(stores);
             if (activeCount < count) {
                 activeCount++;
-            } else if (target.countActive() < source.countActive()
-                    && computeFill(target, 1) * MIN_EXCHANGE_GAIN < computeFill(source, 0)) {
+            } else if (isWorthExchange(source, target)) {
                 drainContainer(source);
             } else {
                 break;
@@ -115,12 +118,12 @@ final class ContainerPacker {
         double maxLoad = stores.stream().mapToDouble(Store::getLoad).max().orElseThrow();
         return Collections.max(
                 stores.reversed(),
-                Comparator.<Store>comparingDouble(store -> computeFill(store, 0))
-                        .thenComparing(store -> store.getLoad() < maxLoad / 2));
+                BY_FILL.thenComparing(store -> store.getLoad() < maxLoad / 2));
     }
 
-    private static double computeFill(Store store, int addedCount) {
-        return store.weight() == 0 ? 0 : (store.countActive() + addedCount) / store.weight();
+    private static boolean isWorthExchange(Store source, Store target) {
+        int difference = source.countActive() - target.countActive();
+        return difference > 1 || (difference == 1 && target.weight() > source.weight() * MIN_EXCHANGE_GAIN);
     }
 
     private static void activateContainer(Store store) {

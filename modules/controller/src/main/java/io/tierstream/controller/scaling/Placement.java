@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -42,6 +43,7 @@ public final class Placement {
     private final MetadataState state;
     private final Predicate<Ownership> isReady;
     private final IntToDoubleFunction storeWeights;
+    private final IntPredicate isSuspect;
     private final List<ContainerLoad> containers = new ArrayList<>();
     private List<Store> stores = List.of();
     private long storesViewVersion;
@@ -50,7 +52,7 @@ public final class Placement {
     private List<Ownership> unreadyContainers = List.of();
 
     /** A store that is up, and owns at least one ready container. At least one has a positive {@code weight}. */
-    record Store(double weight, int loopCount, List<ContainerLoad> containers, List<ContainerLoad> readyContainers) {
+    record Store(double weight, boolean suspect, int loopCount, List<ContainerLoad> containers, List<ContainerLoad> readyContainers) {
         int countActive() {
             int count = 0;
             for (ContainerLoad container : containers) {
@@ -61,6 +63,7 @@ public final class Placement {
 
         boolean canActivate() {
             return weight > 0
+ && !suspect
                     && countActive() < loopCount
                     && readyContainers.stream().anyMatch(container -> container.use != Use.ACTIVE);
         }
@@ -88,11 +91,13 @@ public final class Placement {
     /**
      * @param isReady tests whether the owner has recovered the container in the given epoch
      * @param storeWeights maps a node id to the part of an equal share of the load that it should have, from 0 to 1
+     * @param isSuspect tests whether a node's weight may be about to fall; as a replica, it may be why the others are late
      */
-    public Placement(MetadataState state, Predicate<Ownership> isReady, IntToDoubleFunction storeWeights) {
+    public Placement(MetadataState state, Predicate<Ownership> isReady, IntToDoubleFunction storeWeights, IntPredicate isSuspect) {
         this.state = state;
         this.isReady = isReady;
         this.storeWeights = storeWeights;
+        this.isSuspect = isSuspect;
     }
 
     /**
@@ -260,11 +265,11 @@ public final class Placement {
                     && member.state() == NodeState.UP
                     && member.node().roles().contains(Role.STORE)) {
                 double weight = storeWeights.applyAsDouble(member.node().nodeId());
-                stores.add(new Store(weight, member.node().containerCapacity(), owned, ready));
+                stores.add(new Store(weight, isSuspect.test(member.node().nodeId()), member.node().containerCapacity(), owned, ready));
             }
         }
         if (stores.stream().allMatch(store -> store.weight == 0)) {
-            stores.replaceAll(store -> new Store(1, store.loopCount, store.containers, store.readyContainers));
+            stores.replaceAll(store -> new Store(1, false, store.loopCount, store.containers, store.readyContainers));
         }
         stores.forEach(store -> store.containers.forEach(container -> container.storeWeight = store.weight));
         storesViewVersion = view.version();

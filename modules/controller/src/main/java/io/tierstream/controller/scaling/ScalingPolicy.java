@@ -193,9 +193,19 @@ public final class ScalingPolicy {
                 continue;
             }
             scheduleMergeCheck(segment, nowNanos);
-            List<Segment> run = findColdRun(segment, nowNanos);
-            if (run.size() > 1) {
-                merges.add(replaceSegments(run, List.of(new Part(run.getFirst().getStart(), 1)), targets));
+            // Neighbours cool a little apart, and a run that starts too early or in their middle leaves short pieces.
+            if (!canMerge(segment, mergeDelayNanos + mergeDelayNanos / MERGE_CHECKS_PER_DELAY, nowNanos)) {
+                continue;
+            }
+            StreamState stream = catalog.getStream(segment.streamId());
+            Segment start = findColdStart(stream, segment, nowNanos);
+            while (start != null && replacedIds.size() < parentLimit) {
+                List<Segment> run = findColdRun(stream, start, nowNanos);
+                if (run.size() > 1) {
+                    merges.add(replaceSegments(run, List.of(new Part(start.getStart(), 1)), targets));
+                }
+                start = run.isEmpty() ? null : stream.findNextSegment(run.getLast());
+                start = start == null || start.userBoundary() ? null : start;
             }
         }
         return merges;
@@ -214,26 +224,40 @@ public final class ScalingPolicy {
         return createEpoch(parents, Placement.placeParts(targets, origin, parts, load));
     }
 
-    /** Returns the consecutive segments that can merge, starting with the one before {@code segment}. */
-    private List<Segment> findColdRun(Segment segment, long nowNanos) {
-        StreamState stream = catalog.getStream(segment.streamId());
+    /** Returns the first of the consecutive cold segments that end with {@code segment}. */
+    private Segment findColdStart(StreamState stream, Segment segment, long nowNanos) {
+        Segment start = segment;
+        while (!start.userBoundary()) {
+            Segment previous = stream.findPreviousSegment(start);
+            if (previous == null || !canMerge(previous, mergeDelayNanos, nowNanos)) {
+                break;
+            }
+            start = previous;
+        }
+        return start;
+    }
+
+    /** Returns the consecutive segments from {@code start} on that can merge into one. */
+    private List<Segment> findColdRun(StreamState stream, Segment start, long nowNanos) {
         List<Segment> run = new ArrayList<>();
         double load = 0;
-        for (Segment next = stream.findPreviousSegment(segment);
-                next != null && run.size() < MAX_MERGE_PARENTS;
-                next = stream.findNextSegment(next)) {
+        for (Segment next = start; next != null && run.size() < MAX_MERGE_PARENTS; next = stream.findNextSegment(next)) {
             SegmentHistory history = loads.findHistory(next);
             load += history == null ? 0 : history.sustainedLoad;
             if ((!run.isEmpty() && next.userBoundary())
                     || load > loads.getTarget(next) * MERGED_FRACTION
-                    || replacedIds.contains(next.getId())
-                    || catalog.isPending(next)
-                    || !loads.isColdFor(next, mergeDelayNanos, nowNanos)) {
+                    || !canMerge(next, mergeDelayNanos, nowNanos)) {
                 break;
             }
             run.add(next);
         }
         return run;
+    }
+
+    private boolean canMerge(Segment segment, long coldNanos, long nowNanos) {
+        return !replacedIds.contains(segment.getId())
+                && !catalog.isPending(segment)
+                && loads.isColdFor(segment, coldNanos, nowNanos);
     }
 
     private void scheduleMergeCheck(Segment segment, long nowNanos) {
