@@ -116,9 +116,7 @@ final class ContainerPacker {
     /** Among equals, returns a store with little load, or else the last, so that those that were activated first keep running. */
     private static Store findFullestStore(List<Store> stores) {
         double maxLoad = stores.stream().mapToDouble(Store::getLoad).max().orElseThrow();
-        return Collections.max(
-                stores.reversed(),
-                BY_FILL.thenComparing(store -> store.getLoad() < maxLoad / 2));
+        return Collections.max(stores.reversed(), BY_FILL.thenComparing(store -> store.getLoad() < maxLoad / 2));
     }
 
     private static boolean isWorthExchange(Store source, Store target) {

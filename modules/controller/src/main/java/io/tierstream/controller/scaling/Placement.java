@@ -52,7 +52,12 @@ public final class Placement {
     private List<Ownership> unreadyContainers = List.of();
 
     /** A store that is up, and owns at least one ready container. At least one has a positive {@code weight}. */
-    record Store(double weight, boolean suspect, int loopCount, List<ContainerLoad> containers, List<ContainerLoad> readyContainers) {
+    record Store(
+            double weight,
+            boolean suspect,
+            int loopCount,
+            List<ContainerLoad> containers,
+            List<ContainerLoad> readyContainers) {
         int countActive() {
             int count = 0;
             for (ContainerLoad container : containers) {
@@ -63,7 +68,7 @@ public final class Placement {
 
         boolean canActivate() {
             return weight > 0
- && !suspect
+                    && !suspect
                     && countActive() < loopCount
                     && readyContainers.stream().anyMatch(container -> container.use != Use.ACTIVE);
         }
@@ -93,7 +98,11 @@ public final class Placement {
      * @param storeWeights maps a node id to the part of an equal share of the load that it should have, from 0 to 1
      * @param isSuspect tests whether a node's weight may be about to fall; as a replica, it may be why the others are late
      */
-    public Placement(MetadataState state, Predicate<Ownership> isReady, IntToDoubleFunction storeWeights, IntPredicate isSuspect) {
+    public Placement(
+            MetadataState state,
+            Predicate<Ownership> isReady,
+            IntToDoubleFunction storeWeights,
+            IntPredicate isSuspect) {
         this.state = state;
         this.isReady = isReady;
         this.storeWeights = storeWeights;
@@ -265,7 +274,12 @@ public final class Placement {
                     && member.state() == NodeState.UP
                     && member.node().roles().contains(Role.STORE)) {
                 double weight = storeWeights.applyAsDouble(member.node().nodeId());
-                stores.add(new Store(weight, isSuspect.test(member.node().nodeId()), member.node().containerCapacity(), owned, ready));
+                stores.add(new Store(
+                        weight,
+                        isSuspect.test(member.node().nodeId()),
+                        member.node().containerCapacity(),
+                        owned,
+                        ready));
             }
         }
         if (stores.stream().allMatch(store -> store.weight == 0)) {

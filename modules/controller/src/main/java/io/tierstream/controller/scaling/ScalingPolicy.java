@@ -241,7 +241,9 @@ public final class ScalingPolicy {
     private List<Segment> findColdRun(StreamState stream, Segment start, long nowNanos) {
         List<Segment> run = new ArrayList<>();
         double load = 0;
-        for (Segment next = start; next != null && run.size() < MAX_MERGE_PARENTS; next = stream.findNextSegment(next)) {
+        for (Segment next = start;
+                next != null && run.size() < MAX_MERGE_PARENTS;
+                next = stream.findNextSegment(next)) {
             SegmentHistory history = loads.findHistory(next);
             load += history == null ? 0 : history.sustainedLoad;
             if ((!run.isEmpty() && next.userBoundary())
