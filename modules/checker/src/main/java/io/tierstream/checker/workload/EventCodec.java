@@ -8,6 +8,7 @@ import io.tierstream.checker.history.RunClock;
 import io.tierstream.client.Event;
 import io.tierstream.client.EventWriter;
 import io.tierstream.protocol.event.Header;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,9 @@ final class EventCodec {
     /** The text of a null key or header value. */
     static final String NULL_TEXT = "null";
 
+    /** Ends the name of a stream whose short values are regular JSON, which Java writers pack with templates. */
+    static final String REGULAR_STREAM_SUFFIX = "-json";
+
     static final String KEY_FIELD = "k";
     static final String SEQUENCE_FIELD = "n";
 
@@ -57,6 +61,7 @@ final class EventCodec {
     private static final int MAX_PADDING_LENGTH = 1 << 20;
     private static final byte[] RANDOM_PADDING = createPadding(2 * MAX_PADDING_LENGTH);
     private static final byte[] COMPRESSIBLE_PADDING = createPadding(97);
+    private static final List<String> UNCOMMON_SCALARS = List.of("-0", "1e5", "1.10", "null", "[]", "\"\\\"\"");
 
     private EventCodec() {}
 
@@ -89,6 +94,9 @@ final class EventCodec {
     private static byte[] encodeValue(String streamName, String key, String prefix) {
         var random = new SplittableRandom(((long) streamName.hashCode() << 32) + prefix.hashCode());
         int sizeClass = random.nextInt(10_000);
+        if (sizeClass > 100 && streamName.endsWith(REGULAR_STREAM_SUFFIX)) {
+            return encodeRegularValue(prefix, random);
+        }
         int paddingLength = random.nextInt(8, sizeClass == 0 ? MAX_PADDING_LENGTH : sizeClass <= 100 ? 16_384 : 512);
         byte[] prefixBytes = prefix.getBytes(UTF_8);
         byte[] value = Arrays.copyOf(prefixBytes, prefixBytes.length + paddingLength + 2);
@@ -98,6 +106,26 @@ final class EventCodec {
         value[value.length - 2] = '"';
         value[value.length - 1] = '}';
         return value;
+    }
+
+    /** Returns about 450 bytes. 1 in 50 values lacks a member, and 1 in 50 has an uncommon scalar. */
+    private static byte[] encodeRegularValue(String prefix, SplittableRandom random) {
+        var text = new StringBuilder(prefix)
+                .append(Long.toHexString(random.nextLong()))
+                .append('"');
+        for (int member = 0; member < 10; member++) {
+            int variant = random.nextInt(500);
+            if (variant > 0) {
+                text.append(",\"measurement_of_sensor_")
+                        .append(member)
+                        .append("\":")
+                        .append(
+                                variant == 1
+                                        ? UNCOMMON_SCALARS.get(random.nextInt(UNCOMMON_SCALARS.size()))
+                                        : BigDecimal.valueOf(random.nextInt(-99_999, 99_999), member % 4));
+            }
+        }
+        return text.append('}').toString().getBytes(UTF_8);
     }
 
     /** Identifies a received event. Its index is {@link Delivery#CORRUPT} unless all its parts are as generated. */

@@ -16,6 +16,7 @@ import io.tierstream.client.WriterOptions;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.TopicOptions;
 import java.nio.file.Path;
@@ -79,9 +80,12 @@ public final class Workload {
         long targetBytesPerSecond = 15L * eventsPerSecond;
         var config = new StreamConfig(Routing.ORDERED, targetBytesPerSecond, 0, Priority.NORMAL);
         ordered = createStream("ordered", config);
-        hashed = createStream("hashed", new StreamConfig(Routing.HASHED, targetBytesPerSecond, 0, Priority.HIGH));
-        partitioned = createStream("partitioned", StreamConfig.DEFAULT.withPartitions(PARTITION_COUNT));
-        truncated = createStream("truncated", new StreamConfig(Routing.ORDERED, targetBytesPerSecond, 0, Priority.LOW));
+        hashed = createStream(
+                "hashed" + EventCodec.REGULAR_STREAM_SUFFIX,
+                new StreamConfig(Routing.HASHED, targetBytesPerSecond, 0, Priority.HIGH)
+                        .withColumns(List.of(), Storage.COLUMNS));
+        partitioned = createStream("partitioned" + EventCodec.REGULAR_STREAM_SUFFIX, StreamConfig.DEFAULT.withPartitions(PARTITION_COUNT));
+        truncated = createStream("truncated" + EventCodec.REGULAR_STREAM_SUFFIX, new StreamConfig(Routing.ORDERED, targetBytesPerSecond, 0, Priority.LOW));
         retained = createStream("retained", config.withRetention(RETENTION.toMillis(), 0));
         sized = createStream(
                 "sized", StreamConfig.DEFAULT.withPartitions(PARTITION_COUNT).withRetention(0, 750L * eventsPerSecond));
