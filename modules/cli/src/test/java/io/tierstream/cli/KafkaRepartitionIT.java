@@ -1,0 +1,96 @@
+package io.tierstream.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierstream.client.EventWriter;
+import io.tierstream.kafka.backend.Backend;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Kafka consumers of an ordered stream that got a second partition after its first events. */
+class KafkaRepartitionIT {
+    private static final Instant EVENT_TIME = Instant.parse("2024-01-01T00:00:00Z");
+
+    @RegisterExtension
+    static final ClusterExtension CLUSTER = new ClusterExtension(3, Map.of());
+
+    private final KafkaClients kafka = KafkaClients.of(CLUSTER);
+
+    @Test
+    void groupWithTheDefaultResetPolicyGetsItsUnreadEvents() throws IOException {
+        assertThat(consumeAfterRepartition("latest")).contains("eu/1", "us/1");
+    }
+
+    @Test
+    void groupThatResetsToTheEarliestOffsetGetsItsUnreadEvents() throws IOException {
+        assertThat(consumeAfterRepartition("earliest")).contains("eu/1", "us/1");
+    }
+
+    @Test
+    void searchAfterATimeoutFindsAnEventThatWasAcknowledgedBeforeIt() throws Exception {
+        CLUSTER.getClient().getAdmin().createStream("searched");
+        appendEvent("searched", "us/1", EVENT_TIME);
+        CLUSTER.getClient().getAdmin().flushStream("searched");
+        CLUSTER.getCommands().runCommand("stream update searched --topic-boundary us/");
+        CLUSTER.getCluster().stop(); // Empties the caches.
+        CLUSTER.getCluster().start();
+        var partition = new TopicPartition("searched", 0);
+        Map<TopicPartition, Long> query = Map.of(partition, EVENT_TIME.toEpochMilli());
+        try (var consumer = kafka.createConsumer(Map.of())) {
+            CLUSTER.getCluster().getObjectStore().pause();
+            try {
+                assertThatThrownBy(() -> consumer.offsetsForTimes(query, Duration.ofSeconds(10)))
+                        .isInstanceOf(TimeoutException.class);
+                appendEvent("searched", "eu/1", EVENT_TIME);
+                Thread.sleep(Backend.REQUEST_TIMEOUT);
+            } finally {
+                CLUSTER.getCluster().getObjectStore().resume();
+            }
+
+            assertThat(consumer.offsetsForTimes(query).get(partition))
+                    .as("the offset of the acknowledged event")
+                    .isNotNull();
+        }
+    }
+
+    /** Returns the keys that a group gets until it has reached the end. It committed before the events and the change. */
+    private List<String> consumeAfterRepartition(String resetPolicy) throws IOException {
+        String topic = "regions-" + resetPolicy;
+        Map<String, Object> settings = Map.of("group.id", topic, "auto.offset.reset", resetPolicy);
+        CLUSTER.getClient().getAdmin().createStream(topic);
+        try (var consumer = kafka.createConsumer(settings)) {
+            consumer.commitSync(Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0)));
+        }
+        appendEvent(topic, "eu/1", EVENT_TIME);
+        appendEvent(topic, "us/1", EVENT_TIME);
+        CLUSTER.getCommands().runCommand("stream update " + topic + " --topic-boundary us/");
+        List<String> keys = new ArrayList<>();
+        try (var consumer = kafka.createConsumer(settings)) {
+            consumer.subscribe(List.of(topic));
+            KafkaClients.waitUntil("the end of topic " + topic, () -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(record -> keys.add(record.key()));
+                return consumer.assignment().size() == 2
+                        && consumer.endOffsets(consumer.assignment()).entrySet().stream()
+                                .allMatch(end -> consumer.position(end.getKey()) == end.getValue());
+            });
+        }
+        return keys;
+    }
+
+    private static void appendEvent(String streamName, String key, Instant eventTime) {
+        try (EventWriter writer = CLUSTER.getClient().createWriter(streamName)) {
+            var _ = writer.append(key.getBytes(UTF_8), new byte[1], eventTime, List.of());
+        }
+    }
+}
