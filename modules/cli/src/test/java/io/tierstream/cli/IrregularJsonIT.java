@@ -278,7 +278,8 @@ class IrregularJsonIT {
                         indexes.computeIfAbsent(record.partition(), _ -> new TreeMap<>())
                                 .put(record.offset(), index);
                     }
-                    return endOffsets.entrySet().stream().allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
+                    return endOffsets.entrySet().stream()
+                            .allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
                 });
                 cursor.checkEnd();
                 indexes.forEach((partition, indexesByOffset) ->
@@ -324,15 +325,21 @@ class IrregularJsonIT {
 
         private long computeTimestamp(int index) {
             long micros = events.createEventTimeMicros(index);
-            return (micros == EventWriter.NO_EVENT_TIME ? nativePositions.get(index).appendTimeMicros() : micros) / 1000;
+            return (micros == EventWriter.NO_EVENT_TIME
+                            ? nativePositions.get(index).appendTimeMicros()
+                            : micros)
+                    / 1000;
         }
 
         private KafkaConsumer<byte[], byte[]> createConsumer() {
             var consumer = new KafkaConsumer<>(
                     Map.of(
-                            "bootstrap.servers", CLUSTER.getCluster().getSpec().getKafkaEndpoints(),
-                            "auto.offset.reset", "none",
-                            "fetch.max.wait.ms", 50),
+                            "bootstrap.servers",
+                            CLUSTER.getCluster().getSpec().getKafkaEndpoints(),
+                            "auto.offset.reset",
+                            "none",
+                            "fetch.max.wait.ms",
+                            50),
                     new ByteArrayDeserializer(),
                     new ByteArrayDeserializer());
             consumer.assign(consumer.partitionsFor(name).stream()

@@ -84,8 +84,11 @@ public final class Workload {
                 "hashed" + EventCodec.REGULAR_STREAM_SUFFIX,
                 new StreamConfig(Routing.HASHED, targetBytesPerSecond, 0, Priority.HIGH)
                         .withColumns(List.of(), Storage.COLUMNS));
-        partitioned = createStream("partitioned" + EventCodec.REGULAR_STREAM_SUFFIX, StreamConfig.DEFAULT.withPartitions(PARTITION_COUNT));
-        truncated = createStream("truncated" + EventCodec.REGULAR_STREAM_SUFFIX, new StreamConfig(Routing.ORDERED, targetBytesPerSecond, 0, Priority.LOW));
+        partitioned = createStream(
+                "partitioned" + EventCodec.REGULAR_STREAM_SUFFIX, StreamConfig.DEFAULT.withPartitions(PARTITION_COUNT));
+        truncated = createStream(
+                "truncated" + EventCodec.REGULAR_STREAM_SUFFIX,
+                new StreamConfig(Routing.ORDERED, targetBytesPerSecond, 0, Priority.LOW));
         retained = createStream("retained", config.withRetention(RETENTION.toMillis(), 0));
         sized = createStream(
                 "sized", StreamConfig.DEFAULT.withPartitions(PARTITION_COUNT).withRetention(0, 750L * eventsPerSecond));
