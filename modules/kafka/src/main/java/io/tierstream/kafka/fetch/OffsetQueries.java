@@ -8,13 +8,17 @@ import io.tierstream.kafka.backend.TopicPartitions;
 import io.tierstream.kafka.fetch.PartitionLog.Location;
 import io.tierstream.kafka.fetch.PartitionLog.Match;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TierstreamException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -33,6 +37,7 @@ public final class OffsetQueries {
     private final Backend backend;
     private final SearchQueue searches;
     private final Map<Long, CompletableFuture<Layout>> startsByStreamId = new HashMap<>();
+    private final Map<Long, CompletableFuture<Layout>> confirmedLayoutsByStreamId = new HashMap<>();
 
     /** {@code layout} is that with which the offset was found. */
     record FoundOffset(Layout layout, Location location) {}
@@ -49,9 +54,9 @@ public final class OffsetQueries {
      */
     CompletableFuture<FoundOffset> locateOffset(
             TopicPartition partition, long offset, int leaderEpoch, boolean checkStart) {
-        return backend.getLayouts()
-                .getRecentLayout(partition.topic())
-                .thenCompose(layout -> openLog(layout, partition.partition())
+        return runQuery(
+                backend.getLayouts().getRecentLayout(partition.topic()),
+                layout -> openLog(layout, partition.partition())
                         .locateOffset(offset, checkStart)
                         .thenApply(found -> {
                             LeaderEpochs.checkEpoch(leaderEpoch, layout.stream());
@@ -72,7 +77,8 @@ public final class OffsetQueries {
             for (ListOffsetsPartition partition : topic.partitions()) {
                 var result = new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
                 topicResponse.partitions().add(result);
-                results.add(layout.thenCompose(
+                results.add(runQuery(
+                                layout,
                                 known -> findOffset(openLog(known, partition.partitionIndex()), partition.timestamp()))
                         .handleAsync(
                                 (match, error) -> error == null
@@ -85,6 +91,32 @@ public final class OffsetQueries {
         }
         return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> response);
+    }
+
+    /** {@code recentLayout} can be that of a deleted stream. If another stream has its name, {@code query} is repeated with that one. */
+    private <T> CompletableFuture<T> runQuery(
+            CompletableFuture<Layout> recentLayout, Function<Layout, CompletableFuture<T>> query) {
+        return recentLayout.thenCompose(layout -> recentLayout
+                .thenCompose(query)
+                .exceptionallyComposeAsync(
+                        error -> {
+                            if (!isPossibleDeletion(Errors.maybeUnwrapException(error))) {
+                                return CompletableFuture.failedFuture(error);
+                            }
+                            long streamId = layout.stream().streamId();
+                            return confirmedLayoutsByStreamId
+                                    .computeIfAbsent(streamId, _ -> backend.confirmLayout(layout))
+                                    .thenCompose(confirmed -> confirmed.stream().streamId() == streamId
+                                            ? CompletableFuture.failedFuture(error)
+                                            : query.apply(confirmed));
+                        },
+                        backend.getCluster().getLoop()));
+    }
+
+    private static boolean isPossibleDeletion(Throwable cause) {
+        return cause instanceof TierstreamException exception
+                ? exception.getCode() == ErrorCode.STREAM_NOT_FOUND || exception.getCode() == ErrorCode.DATA_EXPIRED
+                : cause instanceof UnknownTopicOrPartitionException;
     }
 
     private PartitionLog openLog(Layout layout, int partition) {
