@@ -325,7 +325,16 @@ class OldControllerLogTest {
 
         assertRecovery(rollBack);
 
-        assertThat(getLayout().stream()).isEqualTo(expected);
+        // Each of the two restores adds a Kafka numbering, which is a new version of the settings.
+        StreamInfo actual = getLayout().stream();
+        assertThat(actual)
+                .usingRecursiveComparison()
+                .ignoringFields("configVersion", "storedTopic.numberings")
+                .isEqualTo(expected);
+        assertThat(actual.configVersion()).isEqualTo(expected.configVersion() + 2);
+        assertThat(actual.getTopic().numberings())
+                .hasSize(3)
+                .startsWith(expected.getTopic().getLastNumbering());
     }
 
     @Test
