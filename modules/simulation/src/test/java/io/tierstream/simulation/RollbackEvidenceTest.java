@@ -10,6 +10,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
+import io.tierstream.testkit.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -96,14 +97,27 @@ class RollbackEvidenceTest {
     private Address rollBackAllDirectories() {
         createEarlierStream();
         Runnable rollBack = cluster.backUpStorage();
+        SimulatedObjectStore bucket = cluster.getObjectStore();
+        List<String> earlierKeys = bucket.getKeys();
+        // The periodic manifest of any idle container would be further evidence of the rollback.
+        bucket.setUploadRefusal(key -> key.startsWith("manifest/"));
         scenario.createStream(STREAM_NAME, 1);
-        scenario.appendEvents(STREAM_NAME);
-        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
         int containerId =
                 scenario.awaitResult(scenario.getAdmin().getLayout(STREAM_NAME)).homeContainerId();
+        String containerPath = "/container-%d/".formatted(containerId);
+        bucket.setUploadRefusal(key -> key.startsWith("manifest/") && !key.contains(containerPath));
+        scenario.appendEvents(STREAM_NAME);
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
         ClusterStatus status = scenario.awaitResult(scenario.getAdmin().getClusterStatus());
         int ownerId = status.view().containers().get(containerId).nodeId();
         scenario.stopCluster();
+        scenario.world.runFor(
+                Duration.ofMillis(100)); // Requests that were sent before the stop still reach the bucket.
+        bucket.setUploadRefusal(_ -> false);
+        assertThat(bucket.getKeys())
+                .filteredOn(key -> !earlierKeys.contains(key))
+                .isNotEmpty()
+                .allMatch(key -> key.contains(containerPath));
         rollBack.run();
         return ClusterConfig.getAddress(ownerId);
     }
