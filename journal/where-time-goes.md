@@ -47,3 +47,35 @@ The controller now loads as few containers as it needs, and writers batch by rou
 On the same 24 servers, does the load spread far enough, and which waits remain?
 
 That run was worse than the first, and the packer was changed for it. Two clusters differ by more than many changes, so a third runs the old and the new build on the same machines.
+
+## 24 servers, after the redesign
+
+Each column is one run of the same command, and each cluster had new machines. All events were verified, at the full rate. Machine rows are of the median server.
+
+| | Second cluster: `78a3008c` | Third cluster: `4cd815a2` | Third cluster: `dbdaa9ed`, before |
+| --- | --- | --- | --- |
+| Append, median and p99 in ms; the limit is 4.3 and 10 | 43; 211 | 37; 259 | 40; 262 |
+| Worst window's p99; longest wait | 510; 6,455 | 334; 1,999 | 578; 2,130 |
+| Generators' own p99: best, half, 90%, the last | 113; 123; 428; 840 | 131; 140; 438; 545 | 209; 226; 356; 375 |
+| Tail delivery p99; dispatch p99 | 253; 99 | 332; 67 | 2,359; 109 |
+| `client_queue`, median and p99 | 8.0; 113 | 8.1; 146 | 8.2; 79 |
+| `container` | 2.4; 24 | 1.9; 26 | 5.2; 44 |
+| `replica` | 9.9; 45 | 7.5; 53 | 7.9; 100 |
+| `sync` | 2.6; 17 | 2.5; 20 | 3.1; 29 |
+| `result`, on the best generator | 14; 47 | 10; 47 | 9.0; 48 |
+| Loaded containers | 47 to 48 | Up to 44 | Not logged |
+| Computing: cores in the node | 1.7 | 1.7 | 1.7 |
+| Sending: MB/s; packets/s | 95; 26,400 | 103; 26,800 | 128; 16,600 |
+| On disk: busy; MB/s | 65%; 58 | 65%; 63 | 56%; 81 |
+| Waiting: cores idle; stolen | 3.8; 0.7 | 3.4; 1.2 | 3.4; 1.2 |
+| Why the last were last | One generator lost 3.4 cores; another's queue starved, which `d672b704` is meant to fix | Generators that lost 2 to 4 cores | The same |
+
+**The redesign has not moved the fleet's latency much, and it is 9 to 26 times the limit.** The same old build had a median of 24 ms on the first cluster and 40 on the third, so the machines decide more than the build.
+
+- Bytes fell by 11% and the container's stage by half, but packets rose by 60%. The packer took the network's delay for a lack of containers, and loaded a second one on each store, which doubles the requests.
+  Its first fix did not help: it still added them at 42% of a core, and flapped between 24 and 44. **The second fix, which the final code has, has not run on separate machines.**
+- Load left the servers with the most steal, which had not happened before. But six servers then sent under 52 MB/s, while nine were at the tunnel's limit of about 117.
+- What stands in the way is the network. The stages that cross it take 18 ms of the best generator's median of 29, against 3.8 for two bare round trips, with over 40% of the cores idle.
+  The writer's round adds 8, because a shorter one would send more packets still. 64 writers that each reach every loaded container cannot send fewer.
+
+The next design to try is fewer packets for each event: a writer sends to one node, which regroups the requests of many writers, or each gateway owns a few key ranges.
