@@ -74,7 +74,7 @@ Each column is one run of the same command, and each cluster had new machines. A
 
 - Bytes fell by 11% and the container's stage by half, but packets rose by 60%. The packer took the network's delay for a lack of containers, and loaded a second one on each store, which doubles the requests.
   Its first fix did not help: it still added them at 42% of a core, and flapped between 24 and 44. **The second fix, which the final code has, has not run on separate machines.**
-- Load left the servers with the most steal, which had not happened before. But six servers then sent under 52 MB/s, while nine were at the tunnel's limit of about 117.
+- Load left the servers with the most steal. But six servers then sent under 52 MB/s, while nine were at the tunnel's limit of about 117.
 - What stands in the way is the network. The stages that cross it take 18 ms of the best generator's median of 29, against 3.8 for two bare round trips, with over 40% of the cores idle.
   The writer's round adds 8, because a shorter one would send more packets still. 64 writers that each reach every loaded container cannot send fewer.
 
