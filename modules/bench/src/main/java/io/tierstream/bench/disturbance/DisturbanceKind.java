@@ -1,16 +1,25 @@
 package io.tierstream.bench.disturbance;
 
+import io.tierstream.protocol.codec.TypeId;
 import java.util.Locale;
 
 /** The phases of the interference scenario, in their order. Those that need small slices precede their compaction. */
 public enum DisturbanceKind {
+    @TypeId(0)
     COLD_READERS,
+    @TypeId(1)
     FILTERED_GROUPS,
+    @TypeId(2)
     CALM,
+    @TypeId(3)
     SPLIT_BURST,
+    @TypeId(4)
     LAGGING_READERS,
+    @TypeId(5)
     LARGE_EVENTS,
+    @TypeId(6)
     SHORT_LIVED,
+    @TypeId(7)
     RECONNECTS;
 
     public String getLabel() {
