@@ -1,6 +1,6 @@
 package io.tierstream.bench.disturbance;
 
-import io.tierstream.protocol.codec.TypeId;
+import io.tierstream.protocol.schema.TypeId;
 import java.util.Locale;
 
 /** The phases of the interference scenario, in their order. Those that need small slices precede their compaction. */
