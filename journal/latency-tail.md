@@ -90,3 +90,8 @@ JDK 25's ahead-of-time cache was not built. It would shorten the warm-up, but ho
 One connection for each pair of nodes was not built. A replica has sessions from the loaded containers of three nodes, whatever the size of the cluster, and sends each one status
 for each sync. Sharing a socket among a node's containers saves packets only where several are loaded, and then needs a handover between threads, which cost more than the
 saved sends when it was [built for writers](transport.md#one-socket-for-each-node-against-one-for-each-container). [Spacing the syncs](commit-latency.md) limits the statuses instead.
+
+## Own sessions again
+
+Temporary clusters start with `setsid` again. In one session, a node's background threads yielded to every other process, and on a saturated machine two multi-process tests
+then waited over 20 s for a new cluster's first request to its bucket. That cause is inferred, and the gain of sharing the session had not been measured by itself.

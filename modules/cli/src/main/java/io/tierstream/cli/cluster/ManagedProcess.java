@@ -152,19 +152,15 @@ public final class ManagedProcess {
         }
     }
 
-    /**
-     * Starts the process in its own session, where signals from the terminal do not reach it. A {@code temporary} one ends with
-     * this process and stays in its session instead: Linux may divide the CPU equally among sessions, which would let a node's
-     * background threads delay the writers of this process. See {@code journal/latency-tail.md}.
-     */
+    /** Starts the process in its own session, where signals from the terminal do not reach it. A {@code temporary} one ends with this process. */
     void launch(boolean temporary) throws IOException {
         String launcher = System.getProperty(LAUNCHER_PROPERTY);
         if (launcher == null) {
             throw new IOException("system property %s is not set; run bin/tierstream".formatted(LAUNCHER_PROPERTY));
         }
         // Both wrappers, and the launcher, replace themselves with the next program, so the pid is that of the JVM.
-        List<String> command = new ArrayList<>(
-                List.of(!temporary && Files.isExecutable(SETSID) ? SETSID.toString() : "nohup", launcher));
+        List<String> command =
+                new ArrayList<>(List.of(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup", launcher));
         command.addAll(arguments);
         if (temporary) {
             command.add("--parent-pid=" + ProcessHandle.current().pid());
