@@ -80,7 +80,7 @@ public final class LogTruncator {
         this.checkpointIntervalBytes = context.config().checkpointIntervalBytes();
     }
 
-    /** Asks for a checkpoint at or beyond {@code index}, as soon as everything below it is tiered. */
+    /** Asks for a checkpoint at or beyond {@code index}, as soon as everything up to the last checkpoint is tiered. */
     public void requestTruncation(long index) {
         requestedIndex = Math.max(requestedIndex, Math.min(index, writer.getEndIndex()));
     }
@@ -180,10 +180,12 @@ public final class LogTruncator {
         return checkpointer.hasSpaceFor(writer.estimateNextCheckpointBytes());
     }
 
-    /** The final reserve holds one checkpoint, so it is spent only on the one that releases the whole log. */
+    /**
+     * A requested checkpoint is due once the last one limits truncation, so that each tiered window frees its entries. The final
+     * reserve holds one checkpoint, so it is spent only on the one that releases the whole log.
+     */
     private boolean isRequestedCheckpointDue() {
-        return writer.getCheckpointIndex() < requestedIndex
-                && state.getFirstUntieredIndex() >= requestedIndex
+        return writer.getCheckpointIndex() < Math.min(requestedIndex, state.getFirstUntieredIndex())
                 && (hasSpaceForCheckpoint() || state.getWindows().isEmpty());
     }
 
