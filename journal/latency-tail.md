@@ -53,7 +53,7 @@ So from 1,200,000 events/s the machine is short of CPU, at 15 to 20 µs an event
 nor did avoiding the core that takes the disk's interrupts. About seven cores stay idle, because this kernel packs threads on few cores.
 
 A suspected cause: each node had its own session, and the kernel's autogroups divide the CPU equally among sessions. All of the generator's threads then weigh as much as one node,
-and a low priority of tiering does not yield to them. A temporary cluster now stays in its parent's session, as the Kafka brokers of the benchmarks do. That gain is not measured by itself. One later run at 1,200,000 events/s,
+and a low priority of tiering does not yield to them. A temporary cluster was therefore kept in its parent's session for a time, as the Kafka brokers of the benchmarks do. That gain is not measured by itself. One later run at 1,200,000 events/s,
 with this and other changes and without the prototype's log, had a p50 of 9.5 ms and a p99 of 26.
 
 | Other measurement | Result |
