@@ -118,7 +118,7 @@ record IrregularEvents(long seed, int eventsPerSchema) {
             case 5 -> appendString(text, new UUID(random.nextLong(), index % KEY_COUNT));
             case 6 -> appendString(text, Instant.ofEpochMilli(1_700_000_000_000L + index * 250L));
             case 7 -> appendString(text, "state-" + (char) ('g' + random.nextInt(width)));
-            case 8 -> appendString(text, Long.toHexString(random.nextLong() >>> 3 * width));
+            case 8 -> appendString(text, Long.toHexString(random.nextLong() >>> (3 * width)));
             case 9 -> appendString(text, "caf\u00c3\u00a9 \\\"x\\\" \\\\".repeat(random.nextInt(width % 4 + 1)));
             case 10 -> appendString(text, ("%0" + width + "d").formatted(index % KEY_COUNT * 25));
             case 11 ->

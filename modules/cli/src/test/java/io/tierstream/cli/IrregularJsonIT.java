@@ -299,7 +299,7 @@ class IrregularJsonIT {
         }
 
         private void checkSeeks(
-                KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition, TreeMap<Long, Integer> indexes) {
+                KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition, Map<Long, Integer> indexes) {
             consumer.assign(List.of(partition));
             List<Long> offsets = List.copyOf(indexes.keySet());
             for (int count = 0; count < 3; count++) {

@@ -674,8 +674,7 @@ class JournalTieringTest {
                 .toList();
     }
 
-    /** Returns the position of the event's append time in {@code file}, or -1. */
-    /** Finds the time as a block's header has it, or as a compact entry has that of its first block. */
+    /** Returns the position of the event's append time in {@code file}, in a block's header or a compact entry, or -1. */
     private static int findAppendTime(SimulatedNode node, FileInfo file, Event event) {
         ByteBuf content = Unpooled.wrappedBuffer(node.getDisk().getContent(file.name()));
         ByteBuf compactTime = Unpooled.buffer();
