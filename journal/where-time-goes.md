@@ -41,6 +41,41 @@ packing), the writers' loops 2.2, the readers 3.9 and the generator's collector 
 Separate machines mostly wait, so their coordination must change. A third of the median is the writer's own batch delay. The two stages that cross the network take three to four times a bare round trip,
 because a server sends nearly the 120 MB/s at which its tunnel saturates. Even the best generator had a p99 of 61 ms, so repeating the slowest machines' work would not reach 20 ms.
 
+## One machine, after the redesign
+
+`6f29f53a` alternated three times with `a72a80b2`. Its nodes shared the generator's session, which [was reverted](latency-tail.md#own-sessions-again) afterwards. Each cell has the three runs; † marks 0.4 cores of steal or more.
+
+| Offered/s | Build | Passed/s | Median, ms | Worst window's p99, ms | Server cores | Generator cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 600,000 | `a72a80b2` | All | 13.3, 11.7†, 11.3 | 28, 37†, 24 | 8.7, 6.6†, 6.4 | 10.4, 8.4†, 8.4 |
+| | `6f29f53a` | All | 6.0, 5.8, 5.5 | 12.4, 14.4, 10.9 | 7.3, 6.5, 6.1 | 6.2, 5.7, 5.4 |
+| 1,200,000 | `a72a80b2` | 1,126,000†, all, all | 1,482†, 74, 167 | 15,204†, 1,941, 3,145 | 11.6†, 11.9, 12.1 | 15.0†, 14.4, 14.6 |
+| | `6f29f53a` | All | 11.8†, 9.3†, 8.0 | 165†, 149†, 28 | 11.3†, 10.9†, 10.4 | 10.5†, 10.2†, 9.7 |
+| 2,000,000 | `a72a80b2` | 1,123,000†, 1,286,000, 1,267,000 | 12 to 16 s | 23 to 28 s | 12.1†, 13.0, 12.9 | 14.9†, 14.3, 14.1 |
+| | `6f29f53a` | 1,292,000†, 1,413,000, 1,618,000 | 0.8 to 5.9 s | 12 to 24 s | 12.0†, 12.3, 12.8 | 12.5†, 12.0, 12.7 |
+
+This is the third run at full size, which had no steal.
+
+| | 2,000,000/s offered | Before |
+| --- | --- | --- |
+| CPU for each event that passed; the limit is 7 µs | 16 µs | 22 µs |
+| `client_queue`, median and p99 in ms | 31; 2,736 | 81; 4,325 |
+| `container` | 5.0; 39 | 8.8; 54 |
+| `replica` | 5.5; 46 | 4.4; 38 |
+| `sync` | 3.8; 19 | 5.2; 16 |
+| `result` | 11; 121 | 42; 444 |
+| Computing | 22.1 cores | 25.3 |
+| Sending | 3.4 cores in the kernel; 1,480 MB/s | 2.8; 1,500 MB/s |
+| On disk | Busy 69% of the time; 890 MB/s | 57%; 1,010 MB/s |
+| Waiting | 6.5 cores idle; 17 threads without a core | 3.7; 34 |
+| Why the last were last | They waited in the generator, whose lag had a p99 of 11.5 s, beside a median latency of 0.8 s | All were late |
+
+**What stands in the way is still CPU for each event: 16 µs, where 11 are allowed.** In cores, tiering takes 5.7, the generator's threads 4.7 with packing, the writers' loops 3.5, containers 3.1, the readers 3.0, the journal 1.2,
+the generator's collector 0.9, and the compiler and uploads 0.7 each. For each event, packing and the container fell by about half and more. The writers' loops rose, because they send more requests, and tiering now also decodes.
+
+Two leads are not followed up. Six cores are idle while writers are seconds behind, and nothing shows which queue holds them. And at 1,200,000/s, a segment target of 16 MB/s instead of 4 lowered the p99 from 27 to 15 ms and the
+server cores from 11.3 to 10.2, in one run.
+
 ## The question for separate machines, after the redesign
 
 The controller now loads as few containers as it needs, and writers batch by round-trip time. One machine has no network that saturates before a loop does.
