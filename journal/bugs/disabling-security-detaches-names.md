@@ -14,13 +14,14 @@ of a principal `7`. Forbidding the change would make the enabling of security ir
 write of an owner record, and a store without security refuses that write while the object exists. An earlier release's file `tokens` counts as the file `secured`.
 The file stays, since a node serves from its journal while the bucket is unreachable. A field in the manifests would need all of them rewritten when security is disabled.
 
-**Limit.** A bucket that only earlier releases have used does not record the mode. Its restore is not checked, and its groups then start anew.
+**Third fix.** A bucket that only earlier releases have used does not record the mode, so its groups started anew after a restore without security.
 
 1. Its manifests can show that it once had security. No earlier release lets a cluster without security start a reader group `p/g`, and only a secured one stores a Kafka group as `p/kafka-group/g`. `revoked/` is a third trace.
 2. They do not show that it still had. A cluster that disabled security under an earlier release keeps all three, and must restore without it.
 3. Writer ids do not matter, since a restore keeps no writer entry from before format 4.
 
-So a refusal is possible, and would be wrong only for a cluster that has disabled security. It needs an override for that case, and is not built.
+So a restore stores `secured` once if such a manifest has a principal's group, and a second object records that it has. A cluster that had disabled security is refused once, and the runbook's
+deletion of `secured` is its override. An option of `restore` would have been a second way to say the same. Without a principal's group, nothing is detached.
 The first version of this argument assumed that any cluster could have stored such names; a model reviewer refuted that from the code of format 3.
 
 **Tests.** The two runbook tests of `EnablingSecurityTest`, and `DataDirectoryTest`.

@@ -1,5 +1,10 @@
 package io.tierstream.server;
 
+import io.tierstream.store.index.FrameCodec;
+import io.tierstream.store.catalog.CatalogManifest;
+import io.netty.buffer.Unpooled;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -154,8 +159,10 @@ class EnablingSecurityTest {
         }
     }
 
-    @Test
-    void restoreWithoutSecurityIsRefusedUntilTheOperatorFollowsTheRunbook(@TempDir Path directory) throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreWithoutSecurityIsRefusedUntilTheOperatorFollowsTheRunbook(
+            boolean beforeFormat4, @TempDir Path directory) throws Exception {
         String clusterId;
         try (var lost = new SecuredCluster(directory, 1)) {
             TierstreamClient own = lost.connectClient(lost.createToken("alice", Permission.CLUSTER_ADMIN));
@@ -167,6 +174,10 @@ class EnablingSecurityTest {
         }
 
         try (var cluster = new InProcessCluster(directory, 1)) {
+            if (beforeFormat4) {
+                deleteBucketMarker(cluster);
+                clearContainerCounts(cluster, directory.resolve("objects/bucket"));
+            }
             cluster.startNode(1, "restore.cluster-id=" + clusterId, "data.directory=" + directory.resolve("restored"));
             TierstreamClient client = cluster.connectClient(1);
             assertThatThrownBy(client.getAdmin()::restoreCluster).hasMessageContaining("was used with security");
@@ -180,12 +191,31 @@ class EnablingSecurityTest {
     }
 
     private static void deleteBucketMarker(InProcessCluster cluster) throws IOException, InterruptedException {
-        var request = HttpRequest.newBuilder(URI.create(cluster.createBucket("bucket") + "/secured"))
-                .DELETE()
+        assertThat(sendObjectRequest(cluster, "DELETE", "secured", new byte[0])).isEqualTo(204);
+    }
+
+    /** A manifest from before format version 4 decodes with {@code containerCount=0}. */
+    private static void clearContainerCounts(InProcessCluster cluster, Path bucketDirectory) throws Exception {
+        try (var paths = Files.walk(bucketDirectory.resolve("manifest"))) {
+            for (Path path : paths.filter(Files::isRegularFile).toList()) {
+                String key = bucketDirectory.relativize(path).toString();
+                var manifest = CatalogManifest.decodeManifest(key, Unpooled.wrappedBuffer(Files.readAllBytes(path)));
+                byte[] content = FrameCodec.encodeFrame(
+                        CatalogManifest.class,
+                        new CatalogManifest(
+                                manifest.containerId(), manifest.completeBeforeMicros(), manifest.checkpoint(), 0));
+                assertThat(sendObjectRequest(cluster, "PUT", key, content)).isEqualTo(200);
+            }
+        }
+    }
+
+    private static int sendObjectRequest(InProcessCluster cluster, String method, String key, byte[] content)
+            throws IOException, InterruptedException {
+        var request = HttpRequest.newBuilder(URI.create(cluster.createBucket("bucket") + "/" + key))
+                .method(method, HttpRequest.BodyPublishers.ofByteArray(content))
                 .build();
         try (var client = HttpClient.newHttpClient()) {
-            assertThat(client.send(request, BodyHandlers.discarding()).statusCode())
-                    .isEqualTo(204);
+            return client.send(request, BodyHandlers.discarding()).statusCode();
         }
     }
 

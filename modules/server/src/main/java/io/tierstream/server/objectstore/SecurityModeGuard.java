@@ -1,5 +1,6 @@
 package io.tierstream.server.objectstore;
 
+import io.tierstream.store.restore.SecuredMarker;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.model.ErrorCode;
@@ -19,7 +20,6 @@ import java.util.function.Predicate;
  * it changes the bucket: as a claim, as the takeover of a restore, or as its probe of conditional writes. Thread-safe.
  */
 public final class SecurityModeGuard extends ForwardingObjectStore {
-    private static final String MARKER_KEY = "secured";
     private static final String OWNER_PREFIX = "owner/";
 
     private final boolean securityEnabled;
@@ -36,10 +36,10 @@ public final class SecurityModeGuard extends ForwardingObjectStore {
         }
         if (securityEnabled) {
             return delegate.createObject(key, content)
-                    .thenCompose(created -> delegate.createObject(MARKER_KEY, Unpooled.wrappedBuffer(new byte[1]))
+                    .thenCompose(created -> delegate.createObject(SecuredMarker.KEY, Unpooled.wrappedBuffer(new byte[1]))
                             .thenApply(_ -> created));
         }
-        return delegate.getObjectSize(MARKER_KEY)
+        return delegate.getObjectSize(SecuredMarker.KEY)
                 .handle((_, error) -> {
                     if (error != null && Completions.hasCode(error, ErrorCode.OBJECT_NOT_FOUND)) {
                         return delegate.createObject(key, content);
@@ -55,7 +55,7 @@ public final class SecurityModeGuard extends ForwardingObjectStore {
                 ErrorCode.FOREIGN_BUCKET,
                 ("bucket %s has key='%s', so it was used with security, without which applications would lose their writer"
                                 + " ids and groups. Set security.directory, or follow 'Disabling security' in docs/security.md")
-                        .formatted(getUrl(""), MARKER_KEY));
+                        .formatted(getUrl(""), SecuredMarker.KEY));
     }
 
     @Override

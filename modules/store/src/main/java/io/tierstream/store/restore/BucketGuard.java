@@ -191,6 +191,10 @@ public final class BucketGuard implements BucketAccess {
         return key.startsWith(LineageArchive.PREFIX);
     }
 
+    private static boolean isPartOfTakeover(String key) {
+        return key.startsWith(BucketOwner.PREFIX) || key.startsWith(SecuredMarker.KEY);
+    }
+
     private BucketOwner getKnownOwner() {
         return Objects.requireNonNull(lastReading.get()).owner();
     }
@@ -398,7 +402,7 @@ public final class BucketGuard implements BucketAccess {
         }
 
         private CompletableFuture<Void> confirmUpload(String key) {
-            if (key.startsWith(BucketOwner.PREFIX) || FENCED_PREFIXES.stream().anyMatch(key::startsWith)) {
+            if (isPartOfTakeover(key) || FENCED_PREFIXES.stream().anyMatch(key::startsWith)) {
                 return CompletableFuture.completedFuture(null);
             }
             return getKnownOwner()
@@ -411,7 +415,7 @@ public final class BucketGuard implements BucketAccess {
         }
 
         private CompletableFuture<Void> checkUpload(String key) {
-            if (key.startsWith(BucketOwner.PREFIX)) {
+            if (isPartOfTakeover(key)) {
                 return CompletableFuture.completedFuture(null);
             }
             // An extra bucket has no owner records, and its uploads must not wait for the first.
