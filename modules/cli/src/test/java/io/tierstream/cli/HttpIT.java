@@ -1,5 +1,7 @@
 package io.tierstream.cli;
 
+import java.util.HashSet;
+import io.tierstream.protocol.runtime.NodeMetric;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -292,8 +294,13 @@ class HttpIT {
                 .containsPattern("tierstream_kafka_group_lag_events\\{group=\"[^\"]*/k\",stream=\"topic\"} 2.0")
                 .containsPattern("tierstream_appended_events_total\\S+ [1-9]");
         Set<String> names = findMetricNames(text.toString().replaceAll("_(bucket|count|sum)\\{", "{"));
+        // These have no series before their first sample.
+        Set<String> expectedNames = new HashSet<>(names);
+        for (NodeMetric metric : NodeMetric.values()) {
+            expectedNames.add("tierstream_" + metric.getName() + (metric.isHistogram() ? "" : "_total"));
+        }
         assertThat(findMetricNames(Files.readString(ROOT_DIRECTORY.resolve("docs/monitoring.md"))))
-                .isEqualTo(names);
+                .isEqualTo(expectedNames);
         assertThat(findMetricNames(text.toString()))
                 .containsAll(findMetricNames(Files.readString(ROOT_DIRECTORY.resolve("docs/alerts.yml"))));
     }

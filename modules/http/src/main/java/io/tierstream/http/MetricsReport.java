@@ -1,5 +1,7 @@
 package io.tierstream.http;
 
+import io.tierstream.protocol.runtime.NodeMetric;
+import io.tierstream.protocol.runtime.MetricRegistry;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -41,12 +43,7 @@ final class MetricsReport {
 
     private final Map<String, GaugeSnapshot.Builder> gauges = new TreeMap<>();
     private final Map<String, CounterSnapshot.Builder> counters = new TreeMap<>();
-    private final HistogramSnapshot.Builder commits = HistogramSnapshot.builder()
-            .name("tierstream_commit_seconds")
-            .help("From the first event of a journal entry to its commit.");
-    private final HistogramSnapshot.Builder stages = HistogramSnapshot.builder()
-            .name("tierstream_append_stage_seconds")
-            .help("The time of appends in each stage.");
+    private final Map<String, HistogramSnapshot.Builder> histograms = new TreeMap<>();
 
     void addProcess() {
         var heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
@@ -62,6 +59,19 @@ final class MetricsReport {
                 .totalCpuDuration()
                 .ifPresent(cpuTime -> addCounter(
                         "cpu_seconds", "CPU time of the process.", Labels.EMPTY, (double) cpuTime.toMillis() / 1000));
+    }
+
+    void addRegistry(MetricRegistry registry, long nowNanos) {
+        for (NodeMetric metric : NodeMetric.values()) {
+            for (MetricRegistry.Sample sample : registry.collectSamples(metric, nowNanos)) {
+                Labels labels = Labels.of(metric.getLabelNames(), sample.labelValues());
+                if (metric.isHistogram()) {
+                    addHistogram(metric.getName(), metric.getHelp(), labels, sample.total(), sample.bucketCounts());
+                } else {
+                    addCounter(metric.getName(), metric.getHelp(), labels, (double) sample.total());
+                }
+            }
+        }
     }
 
     void addNodeProblems(List<Problem> problems) {
@@ -132,24 +142,23 @@ final class MetricsReport {
                 metrics.journalFreeBytes());
         addGauge("appends_paced", "1 while a lack of journal space delays appends.", labels, metrics.pacing() ? 1 : 0);
         addHistogram(
-                commits,
+                "commit_seconds", "From the first event of a journal entry to its commit.",
                 labels,
                 metrics.commits().totalMicros(),
                 metrics.commits().bucketCounts());
         Iterator<StageTotals> stageTotals = metrics.commits().stages().iterator();
         for (AppendStage stage : AppendStage.values()) {
             StageTotals totals = stageTotals.next();
-            addHistogram(stages, labels.add("stage", stage.getLabel()), totals.totalMicros(), totals.bucketCounts());
+            addHistogram("append_stage_seconds", "The time of appends in each stage.", labels.add("stage", stage.getLabel()), totals.totalMicros(), totals.bucketCounts());
         }
     }
 
-    private static void addHistogram(
-            HistogramSnapshot.Builder histogram, Labels labels, long totalMicros, List<Long> bucketCounts) {
+    private void addHistogram(String name, String help, Labels labels, long totalMicros, List<Long> bucketCounts) {
         List<Double> bounds = Stream.concat(
                         ContainerMetrics.COMMIT_BOUNDS_MICROS.stream().map(micros -> micros / MICROS_PER_SECOND),
                         Stream.of(Double.POSITIVE_INFINITY))
                 .toList();
-        histogram.dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
+        histograms.computeIfAbsent(name, _ -> HistogramSnapshot.builder().name("tierstream_" + name).help(help)).dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
                 .labels(labels)
                 .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, bucketCounts))
                 .sum((double) totalMicros / MICROS_PER_SECOND)
@@ -194,7 +203,8 @@ final class MetricsReport {
     }
 
     byte[] formatText() {
-        List<MetricSnapshot> snapshots = new ArrayList<>(List.of(commits.build(), stages.build()));
+        List<MetricSnapshot> snapshots = new ArrayList<>();
+        histograms.values().forEach(histogram -> snapshots.add(histogram.build()));
         gauges.values().forEach(gauge -> snapshots.add(gauge.build()));
         counters.values().forEach(counter -> snapshots.add(counter.build()));
         var text = new ByteArrayOutputStream();

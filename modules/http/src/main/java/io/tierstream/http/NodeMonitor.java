@@ -169,6 +169,7 @@ final class NodeMonitor {
     private CompletableFuture<byte[]> fetchMetrics() {
         var report = new MetricsReport();
         report.addProcess();
+        report.addRegistry(loop.getMetricRegistry(), loop.getNanos());
         report.addNodeProblems(listOwnProblems());
         List<CompletableFuture<Void>> parts = new ArrayList<>();
         if (self.roles().contains(NodeInfo.Role.CONTROLLER)) {

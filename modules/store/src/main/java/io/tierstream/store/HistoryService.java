@@ -1,5 +1,7 @@
 package io.tierstream.store;
 
+import io.tierstream.protocol.runtime.NodeMetric;
+import io.tierstream.protocol.runtime.MetricRegistry;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Request;
@@ -206,6 +208,10 @@ public final class HistoryService implements ConnectionHandler {
             fetchingBytes -= slice.byteLength();
             client.fetchingBytes -= slice.byteLength();
             damagedChunkMonitor.recordResult(slice, result);
+            MetricRegistry metrics = loop.getMetricRegistry();
+            boolean failed = result instanceof Failure;
+            metrics.recordDuration(NodeMetric.HISTORY_FETCH_SECONDS, failed ? "error" : "ok", loop.getNanos() - nowNanos);
+            metrics.addCount(NodeMetric.READ_BYTES, "object_store", failed ? 0 : slice.byteLength());
             client.connection.send(new Response(fetch.requestId, result));
         });
     }

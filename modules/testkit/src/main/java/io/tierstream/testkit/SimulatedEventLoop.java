@@ -6,6 +6,7 @@ import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ProblemRegistry;
+import io.tierstream.protocol.runtime.MetricRegistry;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.Timer;
 import java.util.ArrayDeque;
@@ -75,6 +76,11 @@ final class SimulatedEventLoop implements EventLoop {
     @Override
     public ProblemRegistry getProblemRegistry() {
         return process.getProblemRegistry();
+    }
+
+    @Override
+    public MetricRegistry getMetricRegistry() {
+        return process.getMetricRegistry();
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ProblemRegistry;
+import io.tierstream.protocol.runtime.MetricRegistry;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import java.time.Duration;
@@ -50,6 +51,7 @@ public final class SimulatedProcess {
     private final RandomGenerator random;
     private final SimulatedAllocator allocator;
     private final ProblemRegistry problemRegistry = new ProblemRegistry();
+    private final MetricRegistry metricRegistry = new MetricRegistry();
     private final long monotonicOffsetNanos;
     private final List<SimulatedEventLoop> loops = new ArrayList<>();
     private final SimulatedEventLoop backgroundLoop;
@@ -88,6 +90,10 @@ public final class SimulatedProcess {
 
     public ProblemRegistry getProblemRegistry() {
         return problemRegistry;
+    }
+
+    public MetricRegistry getMetricRegistry() {
+        return metricRegistry;
     }
 
     /** Adds a thread. Its confined operations throw when another thread of this process calls them. */

@@ -1,5 +1,6 @@
 package io.tierstream.kafka.connection;
 
+import io.tierstream.protocol.runtime.NodeMetric;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -179,6 +180,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     /** A started request. A response of null is not sent. */
     private record Exchange(
             RequestHeader header,
+            long startNanos,
             long heapBytes,
             boolean expectsResponse,
             CompletableFuture<? extends @Nullable ApiMessage> response) {}
@@ -505,7 +507,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                     "api=%s, version=%d is not supported".formatted(header.apiKey(), header.apiVersion()));
         }
         var exchange = new Exchange(
-                header, heapBytes, header.apiKey() != ApiKeys.PRODUCE || producerExpectsResponses, response);
+                header, loop.getEventLoop().getNanos(), heapBytes, header.apiKey() != ApiKeys.PRODUCE || producerExpectsResponses, response);
         if (header.apiKey() == ApiKeys.PRODUCE) {
             exchanges.addLast(exchange);
         } else {
@@ -674,6 +676,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         while (!exchanges.isEmpty() && exchanges.element().response.isDone()) {
             Exchange exchange = exchanges.remove();
             loop.getHeap().requests().addBytes(-exchange.heapBytes);
+            loop.getEventLoop().getMetricRegistry().recordDuration(NodeMetric.KAFKA_REQUEST_SECONDS, exchange.header.apiKey().name, loop.getEventLoop().getNanos() - exchange.startNanos);
             ApiMessage response = exchange.response.join();
             if (response != null && channel.isActive() && closeState != CloseState.AWAITING_PEER_CLOSE) {
                 channel.write(encodeResponse(exchange.header, response), channel.voidPromise());

@@ -98,6 +98,11 @@ public final class ScopedEventLoop implements EventLoop {
     }
 
     @Override
+    public MetricRegistry getMetricRegistry() {
+        return loop.getMetricRegistry();
+    }
+
+    @Override
     public Connection connect(Address address, Service service, ConnectionHandler handler) {
         return loop.connect(address, service, handler);
     }

@@ -8,6 +8,7 @@ import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ProblemRegistry;
+import io.tierstream.protocol.runtime.MetricRegistry;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.Timer;
 import java.security.SecureRandom;
@@ -117,6 +118,11 @@ final class NettyEventLoop implements EventLoop {
     @Override
     public ProblemRegistry getProblemRegistry() {
         return runtime.getProblemRegistry();
+    }
+
+    @Override
+    public MetricRegistry getMetricRegistry() {
+        return runtime.getMetricRegistry();
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.OutlierLog;
 import io.tierstream.protocol.runtime.ProblemRegistry;
+import io.tierstream.protocol.runtime.MetricRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
@@ -37,6 +38,7 @@ public final class NettyRuntime implements AutoCloseable {
     private final Duration connectTimeout;
     private final BacklogBudget backlogBudget = new BacklogBudget();
     private final ProblemRegistry problemRegistry = new ProblemRegistry();
+    private final MetricRegistry metricRegistry = new MetricRegistry();
     private final List<NettyEventLoop> loops = new CopyOnWriteArrayList<>();
 
     /** Cached, because asking a loop reads a cache line that it keeps writing. */
@@ -96,6 +98,10 @@ public final class NettyRuntime implements AutoCloseable {
 
     public ProblemRegistry getProblemRegistry() {
         return problemRegistry;
+    }
+
+    public MetricRegistry getMetricRegistry() {
+        return metricRegistry;
     }
 
     /** Limits the unread output and incomplete frames of all client connections. The longest stalled ones are closed. */

@@ -58,6 +58,11 @@ public interface DelegatingLoop extends EventLoop {
     }
 
     @Override
+    default MetricRegistry getMetricRegistry() {
+        return loop().getMetricRegistry();
+    }
+
+    @Override
     default ByteBufAllocator getAllocator() {
         return loop().getAllocator();
     }

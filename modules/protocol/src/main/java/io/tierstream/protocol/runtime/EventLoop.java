@@ -68,6 +68,9 @@ public interface EventLoop extends Executor {
     /** Returns the registry that all loops of this node share. May be called from any thread. */
     ProblemRegistry getProblemRegistry();
 
+    /** Returns the registry that all loops of this node share. May be called from any thread. */
+    MetricRegistry getMetricRegistry();
+
     /**
      * Opens a connection. Messages may be sent at once and are queued until it is established. An unreachable address
      * or an unregistered service is reported through {@link ConnectionHandler#onClosed}.

@@ -1,5 +1,6 @@
 package io.tierstream.server.objectstore;
 
+import io.tierstream.protocol.runtime.NodeMetric;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.ProblemCode;
@@ -139,37 +140,37 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
 
     @Override
     public CompletableFuture<Void> putObject(String key, ByteBuf content) {
-        return observeWrite(key, content.readableBytes(), () -> delegate.putObject(key, content));
+        return observeWrite(key, content.readableBytes(), () -> timeRequest("put", delegate.putObject(key, content)));
     }
 
     @Override
     public CompletableFuture<Boolean> createObject(String key, ByteBuf content) {
-        return observeWrite(key, content.readableBytes(), () -> delegate.createObject(key, content));
+        return observeWrite(key, content.readableBytes(), () -> timeRequest("put", delegate.createObject(key, content)));
     }
 
     @Override
     public CompletableFuture<Void> composeObject(String key, List<ObjectRange> ranges, byte[] suffix) {
-        return observeKind(Kind.COMPOSITION, key, delegate.composeObject(key, ranges, suffix), _ -> null);
+        return observeKind(Kind.COMPOSITION, key, timeRequest("compose", delegate.composeObject(key, ranges, suffix)), _ -> null);
     }
 
     @Override
     public CompletableFuture<Void> abortUploads(Predicate<String> keyFilter) {
-        return observeKind(Kind.ABORT, "", delegate.abortUploads(keyFilter), _ -> null);
+        return observeKind(Kind.ABORT, "", timeRequest("abort", delegate.abortUploads(keyFilter)), _ -> null);
     }
 
     @Override
     public CompletableFuture<ByteBuf> getObject(String key) {
-        return observeRequest(key, delegate.getObject(key));
+        return observeRequest(key, timeRequest("get", delegate.getObject(key)));
     }
 
     @Override
     public CompletableFuture<Long> getObjectSize(String key) {
-        return observeRequest(key, delegate.getObjectSize(key));
+        return observeRequest(key, timeRequest("head", delegate.getObjectSize(key)));
     }
 
     @Override
     public CompletableFuture<ByteBuf> getRange(String key, long offset, int length) {
-        return observeRequest(key, delegate.getRange(key, offset, length));
+        return observeRequest(key, timeRequest("get", delegate.getRange(key, offset, length)));
     }
 
     @Override
@@ -177,7 +178,7 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
         return observeKind(
                 Kind.DELETION,
                 keys.isEmpty() ? "" : keys.getFirst(),
-                delegate.deleteObjects(keys),
+                timeRequest("delete", delegate.deleteObjects(keys)),
                 remainingKeys -> remainingKeys.isEmpty()
                         ? null
                         : "the object store has refused %d of %d keys, such as key='%s'"
@@ -186,7 +187,16 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
 
     @Override
     public CompletableFuture<List<String>> listKeys(String prefix, String startAfter) {
-        return observeKind(Kind.LISTING, prefix, delegate.listKeys(prefix, startAfter), _ -> null);
+        return observeKind(Kind.LISTING, prefix, timeRequest("list", delegate.listKeys(prefix, startAfter)), _ -> null);
+    }
+
+    private <T> CompletableFuture<T> timeRequest(String operation, CompletableFuture<T> request) {
+        long startNanos = loop.getNanos();
+        var _ = request.whenComplete((_, failure) -> {
+            String outcome = failure == null ? "ok" : Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND) ? "not_found" : "error";
+            loop.getMetricRegistry().recordDuration(NodeMetric.OBJECT_STORE_REQUEST_SECONDS, operation + "," + outcome, loop.getNanos() - startNanos);
+        });
+        return request;
     }
 
     private long getAgeMillis(long timeMillis) {

@@ -1,5 +1,8 @@
 package io.tierstream.store.append;
 
+import java.util.Locale;
+import io.tierstream.protocol.runtime.NodeMetric;
+import io.tierstream.protocol.runtime.MetricRegistry;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.store.log.AcceptedEvents;
@@ -32,6 +35,12 @@ final class AppendPipeline {
     private long nextHourMicros;
     private int stamp;
     private int requestEventCount;
+
+    /** The stream of the latest accepted events, and their totals that the node's metrics do not have yet. */
+    private String countedStreamName = "";
+
+    private int countedEventCount;
+    private long countedBytes;
 
     AppendPipeline(
             ContainerContext context,
@@ -117,9 +126,33 @@ final class AppendPipeline {
         events.getWriter().recordStamp(stamp);
         loadMeter.recordEvents(events);
         requestEventCount += events.getEventCount();
+        String streamName = events.getSegment().getStream().name();
+        if (!streamName.equals(countedStreamName)) {
+            flushCounts();
+            countedStreamName = streamName;
+        }
+        countedEventCount += events.getEventCount();
+        countedBytes += events.getRecordBytes();
+    }
+
+    /** Counts a refusal in the node's metrics. */
+    void recordRefusal(Segment segment, ErrorCode code) {
+        String labels = segment.getStream().name() + "," + code.name().toLowerCase(Locale.ROOT);
+        context.loop().getMetricRegistry().addCount(NodeMetric.STREAM_REFUSED_BATCHES, labels, 1);
+    }
+
+    private void flushCounts() {
+        if (countedEventCount > 0) {
+            MetricRegistry metrics = context.loop().getMetricRegistry();
+            metrics.addCount(NodeMetric.STREAM_APPENDED_EVENTS, countedStreamName, countedEventCount);
+            metrics.addCount(NodeMetric.STREAM_APPENDED_BYTES, countedStreamName, countedBytes);
+            countedEventCount = 0;
+            countedBytes = 0;
+        }
     }
 
     void finishRequest() {
+        flushCounts();
         if (requestEventCount > 0) {
             batchingMeter.recordEvents(requestEventCount, nowNanos);
             context.writer().setMinCutInterval(batchingMeter.getIntervals().cutNanos());

@@ -160,6 +160,11 @@ final class NativeRequest {
         connection.refuseBatch(refusal, sealed ? Objects.requireNonNull(segment).getSuccessors() : List.of());
     }
 
+    private void refuseBatch(Segment segment, Failure refusal) {
+        pipeline.recordRefusal(segment, refusal.code());
+        connection.refuseBatch(refusal, List.of());
+    }
+
     private void appendBatch(WriterHandle handle, Segment segment) {
         WriterSession session = handle.logged.getSession();
         SegmentWriter writer = segment.findWriter(handle.logged);
@@ -176,7 +181,7 @@ final class NativeRequest {
             refusal = checkSpace(handle, segment);
         }
         if (refusal != null) {
-            connection.refuseBatch(refusal, List.of());
+            refuseBatch(segment, refusal);
             return;
         }
         KeyRange addedRange = scanner.findAddedRange(writer, segment.getRouting(), batches, recordsIndex, endIndex);
@@ -217,7 +222,7 @@ final class NativeRequest {
             refusal = pipeline.checkNewWriter(segment);
         }
         if (refusal != null) {
-            connection.refuseBatch(refusal, List.of());
+            refuseBatch(segment, refusal);
             return null;
         }
         return segment.getWriter(handle.logged);
@@ -283,7 +288,7 @@ final class NativeRequest {
     private void refuseKeys(Segment segment, KeyRange range) {
         String message = "the keys %s are outside the range %s of segmentId=%d"
                 .formatted(range, segment.getRange(), segment.getId());
-        connection.refuseBatch(new Failure(ErrorCode.INVALID_ARGUMENT, message), List.of());
+        refuseBatch(segment, new Failure(ErrorCode.INVALID_ARGUMENT, message));
     }
 
     /** Makes the batch's session the latest one and returns true, or answers the batch. */

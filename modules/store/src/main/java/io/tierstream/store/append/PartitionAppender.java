@@ -58,6 +58,11 @@ public final class PartitionAppender {
             } catch (TierstreamException exception) {
                 results.add(new PartitionResult(PartitionResult.UNKNOWN_OFFSET, Failure.of(exception), null));
             }
+            Failure refusal = results.getLast().failure();
+            Segment segment = refusal == null ? null : context.state().findSegment(batch.segmentId());
+            if (refusal != null && segment != null && segment.getStatus() == Segment.Status.ACTIVE) {
+                pipeline.recordRefusal(segment, refusal.code());
+            }
         }
         pipeline.finishRequest();
         return new PartitionResults(results);

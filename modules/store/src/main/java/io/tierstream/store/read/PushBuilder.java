@@ -1,5 +1,6 @@
 package io.tierstream.store.read;
 
+import io.tierstream.protocol.runtime.NodeMetric;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.tierstream.protocol.message.Message;
@@ -59,6 +60,7 @@ final class PushBuilder {
         if (selectedBytes == 0) {
             return;
         }
+        context.loop().getMetricRegistry().addCount(NodeMetric.READ_BYTES, "journal", selectedBytes);
         EntryCompressor compressor = context.writer().getCompressor();
         boolean compressible = !connection.isInProcess() && compressor.isCompressible(entryIndex);
         if (!compressible && selectedBytes <= MERGED_PUSH_BYTES / 2) {
