@@ -1,7 +1,5 @@
 package io.tierstream.cli;
 
-import java.util.HashSet;
-import io.tierstream.protocol.runtime.NodeMetric;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +16,7 @@ import io.tierstream.protocol.model.Permission;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.Token;
+import io.tierstream.protocol.runtime.NodeMetric;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,6 +31,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

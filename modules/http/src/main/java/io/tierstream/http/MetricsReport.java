@@ -1,7 +1,5 @@
 package io.tierstream.http;
 
-import io.tierstream.protocol.runtime.NodeMetric;
-import io.tierstream.protocol.runtime.MetricRegistry;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -22,6 +20,8 @@ import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
+import io.tierstream.protocol.runtime.MetricRegistry;
+import io.tierstream.protocol.runtime.NodeMetric;
 import io.tierstream.text.JsonText;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -142,14 +142,20 @@ final class MetricsReport {
                 metrics.journalFreeBytes());
         addGauge("appends_paced", "1 while a lack of journal space delays appends.", labels, metrics.pacing() ? 1 : 0);
         addHistogram(
-                "commit_seconds", "From the first event of a journal entry to its commit.",
+                "commit_seconds",
+                "From the first event of a journal entry to its commit.",
                 labels,
                 metrics.commits().totalMicros(),
                 metrics.commits().bucketCounts());
         Iterator<StageTotals> stageTotals = metrics.commits().stages().iterator();
         for (AppendStage stage : AppendStage.values()) {
             StageTotals totals = stageTotals.next();
-            addHistogram("append_stage_seconds", "The time of appends in each stage.", labels.add("stage", stage.getLabel()), totals.totalMicros(), totals.bucketCounts());
+            addHistogram(
+                    "append_stage_seconds",
+                    "The time of appends in each stage.",
+                    labels.add("stage", stage.getLabel()),
+                    totals.totalMicros(),
+                    totals.bucketCounts());
         }
     }
 
@@ -158,11 +164,17 @@ final class MetricsReport {
                         ContainerMetrics.COMMIT_BOUNDS_MICROS.stream().map(micros -> micros / MICROS_PER_SECOND),
                         Stream.of(Double.POSITIVE_INFINITY))
                 .toList();
-        histograms.computeIfAbsent(name, _ -> HistogramSnapshot.builder().name("tierstream_" + name).help(help)).dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
-                .labels(labels)
-                .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, bucketCounts))
-                .sum((double) totalMicros / MICROS_PER_SECOND)
-                .build());
+        histograms
+                .computeIfAbsent(
+                        name,
+                        _ -> HistogramSnapshot.builder()
+                                .name("tierstream_" + name)
+                                .help(help))
+                .dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                        .labels(labels)
+                        .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, bucketCounts))
+                        .sum((double) totalMicros / MICROS_PER_SECOND)
+                        .build());
     }
 
     void addGroups(ContainerMetrics container, Map<GroupName, GroupDescription> descriptions) {

@@ -1,14 +1,10 @@
 package io.tierstream.server;
 
-import io.tierstream.store.index.FrameCodec;
-import io.tierstream.store.catalog.CatalogManifest;
-import io.netty.buffer.Unpooled;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.Unpooled;
 import io.tierstream.client.Admin;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.GroupOptions;
@@ -22,6 +18,8 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.Token;
 import io.tierstream.protocol.model.TokenInfo;
 import io.tierstream.protocol.netty.LoopbackPorts;
+import io.tierstream.store.catalog.CatalogManifest;
+import io.tierstream.store.index.FrameCodec;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -41,6 +39,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writer ids, reader groups and Kafka groups that were used before a cluster was secured. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)

@@ -1,7 +1,5 @@
 package io.tierstream.store;
 
-import io.tierstream.protocol.runtime.NodeMetric;
-import io.tierstream.protocol.runtime.MetricRegistry;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Request;
@@ -14,6 +12,8 @@ import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.MetricRegistry;
+import io.tierstream.protocol.runtime.NodeMetric;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
@@ -210,7 +210,8 @@ public final class HistoryService implements ConnectionHandler {
             damagedChunkMonitor.recordResult(slice, result);
             MetricRegistry metrics = loop.getMetricRegistry();
             boolean failed = result instanceof Failure;
-            metrics.recordDuration(NodeMetric.HISTORY_FETCH_SECONDS, failed ? "error" : "ok", loop.getNanos() - nowNanos);
+            metrics.recordDuration(
+                    NodeMetric.HISTORY_FETCH_SECONDS, failed ? "error" : "ok", loop.getNanos() - nowNanos);
             metrics.addCount(NodeMetric.READ_BYTES, "object_store", failed ? 0 : slice.byteLength());
             client.connection.send(new Response(fetch.requestId, result));
         });

@@ -1,6 +1,5 @@
 package io.tierstream.kafka.connection;
 
-import io.tierstream.protocol.runtime.NodeMetric;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -35,6 +34,7 @@ import io.tierstream.protocol.netty.EdgeBacklog;
 import io.tierstream.protocol.netty.EdgeChangeGuard;
 import io.tierstream.protocol.netty.SendProbe;
 import io.tierstream.protocol.rpc.ChangeGuard;
+import io.tierstream.protocol.runtime.NodeMetric;
 import io.tierstream.protocol.runtime.Timer;
 import io.tierstream.protocol.security.EdgeSecurity;
 import io.tierstream.protocol.security.EdgeSession;
@@ -507,7 +507,11 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                     "api=%s, version=%d is not supported".formatted(header.apiKey(), header.apiVersion()));
         }
         var exchange = new Exchange(
-                header, loop.getEventLoop().getNanos(), heapBytes, header.apiKey() != ApiKeys.PRODUCE || producerExpectsResponses, response);
+                header,
+                loop.getEventLoop().getNanos(),
+                heapBytes,
+                header.apiKey() != ApiKeys.PRODUCE || producerExpectsResponses,
+                response);
         if (header.apiKey() == ApiKeys.PRODUCE) {
             exchanges.addLast(exchange);
         } else {
@@ -676,7 +680,12 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         while (!exchanges.isEmpty() && exchanges.element().response.isDone()) {
             Exchange exchange = exchanges.remove();
             loop.getHeap().requests().addBytes(-exchange.heapBytes);
-            loop.getEventLoop().getMetricRegistry().recordDuration(NodeMetric.KAFKA_REQUEST_SECONDS, exchange.header.apiKey().name, loop.getEventLoop().getNanos() - exchange.startNanos);
+            loop.getEventLoop()
+                    .getMetricRegistry()
+                    .recordDuration(
+                            NodeMetric.KAFKA_REQUEST_SECONDS,
+                            exchange.header.apiKey().name,
+                            loop.getEventLoop().getNanos() - exchange.startNanos);
             ApiMessage response = exchange.response.join();
             if (response != null && channel.isActive() && closeState != CloseState.AWAITING_PEER_CLOSE) {
                 channel.write(encodeResponse(exchange.header, response), channel.voidPromise());

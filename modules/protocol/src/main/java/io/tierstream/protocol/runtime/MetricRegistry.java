@@ -88,9 +88,8 @@ public final class MetricRegistry {
         if (seriesByLabels.size() >= MAX_SERIES_COUNT) {
             seriesByLabels
                     .values()
-                    .removeIf(series ->
-                            series.total.sum() == series.scrapedTotal
-                                    && nowNanos - series.changeNanos >= IDLE_TIMEOUT_NANOS);
+                    .removeIf(series -> series.total.sum() == series.scrapedTotal
+                            && nowNanos - series.changeNanos >= IDLE_TIMEOUT_NANOS);
         }
         return samples;
     }

@@ -1,6 +1,5 @@
 package io.tierstream.server.objectstore;
 
-import io.tierstream.protocol.runtime.NodeMetric;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.ProblemCode;
@@ -9,6 +8,7 @@ import io.tierstream.protocol.model.WorkReport.Uploads;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ForwardingObjectStore;
+import io.tierstream.protocol.runtime.NodeMetric;
 import io.tierstream.protocol.runtime.ObjectRange;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ProblemRegistry;
@@ -145,12 +145,14 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
 
     @Override
     public CompletableFuture<Boolean> createObject(String key, ByteBuf content) {
-        return observeWrite(key, content.readableBytes(), () -> timeRequest("put", delegate.createObject(key, content)));
+        return observeWrite(
+                key, content.readableBytes(), () -> timeRequest("put", delegate.createObject(key, content)));
     }
 
     @Override
     public CompletableFuture<Void> composeObject(String key, List<ObjectRange> ranges, byte[] suffix) {
-        return observeKind(Kind.COMPOSITION, key, timeRequest("compose", delegate.composeObject(key, ranges, suffix)), _ -> null);
+        return observeKind(
+                Kind.COMPOSITION, key, timeRequest("compose", delegate.composeObject(key, ranges, suffix)), _ -> null);
     }
 
     @Override
@@ -193,8 +195,14 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
     private <T> CompletableFuture<T> timeRequest(String operation, CompletableFuture<T> request) {
         long startNanos = loop.getNanos();
         var _ = request.whenComplete((_, failure) -> {
-            String outcome = failure == null ? "ok" : Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND) ? "not_found" : "error";
-            loop.getMetricRegistry().recordDuration(NodeMetric.OBJECT_STORE_REQUEST_SECONDS, operation + "," + outcome, loop.getNanos() - startNanos);
+            String outcome = failure == null
+                    ? "ok"
+                    : Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND) ? "not_found" : "error";
+            loop.getMetricRegistry()
+                    .recordDuration(
+                            NodeMetric.OBJECT_STORE_REQUEST_SECONDS,
+                            operation + "," + outcome,
+                            loop.getNanos() - startNanos);
         });
         return request;
     }

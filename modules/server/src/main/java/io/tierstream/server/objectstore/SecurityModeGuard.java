@@ -1,6 +1,5 @@
 package io.tierstream.server.objectstore;
 
-import io.tierstream.store.restore.SecuredMarker;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.model.ErrorCode;
@@ -9,6 +8,7 @@ import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.ForwardingObjectStore;
 import io.tierstream.protocol.runtime.ObjectRange;
 import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.store.restore.SecuredMarker;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -36,8 +36,9 @@ public final class SecurityModeGuard extends ForwardingObjectStore {
         }
         if (securityEnabled) {
             return delegate.createObject(key, content)
-                    .thenCompose(created -> delegate.createObject(SecuredMarker.KEY, Unpooled.wrappedBuffer(new byte[1]))
-                            .thenApply(_ -> created));
+                    .thenCompose(
+                            created -> delegate.createObject(SecuredMarker.KEY, Unpooled.wrappedBuffer(new byte[1]))
+                                    .thenApply(_ -> created));
         }
         return delegate.getObjectSize(SecuredMarker.KEY)
                 .handle((_, error) -> {

@@ -1,15 +1,15 @@
 package io.tierstream.store.append;
 
-import java.util.Locale;
-import io.tierstream.protocol.runtime.NodeMetric;
-import io.tierstream.protocol.runtime.MetricRegistry;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.runtime.MetricRegistry;
+import io.tierstream.protocol.runtime.NodeMetric;
 import io.tierstream.store.log.AcceptedEvents;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.LoggedSession;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.throttle.AppendThrottle;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package io.tierstream.store.read;
 
-import io.tierstream.protocol.runtime.NodeMetric;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.ReadMessage.CompressedEvents;
 import io.tierstream.protocol.message.ReadMessage.Events;
 import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.runtime.NodeMetric;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.EntryCompressor;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

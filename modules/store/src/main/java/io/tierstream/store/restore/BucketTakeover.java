@@ -103,8 +103,8 @@ final class BucketTakeover {
                             .mapToInt(CatalogManifest::containerCount)
                             .reduce(0, Math::max);
                     return checkContainers(manifests.stream().map(CatalogManifest::containerId))
-                            .thenCompose(containerIds ->
-                                    SecuredMarker.migrateBucket(bucket, manifests).thenApply(_ -> containerIds))
+                            .thenCompose(containerIds -> SecuredMarker.migrateBucket(bucket, manifests)
+                                    .thenApply(_ -> containerIds))
                             .thenCompose(containerIds -> (resumed
                                             ? CompletableFuture.completedFuture(owner)
                                             : createOwner(owner, true))
