@@ -24,7 +24,7 @@ final class StreamSettingOptions {
             names = "--segment-target",
             paramLabel = "RATE",
             converter = Converters.BytesPerSecond.class,
-            description = "The load above which a segment splits. Initially 4MB/s.")
+            description = "The load above which a segment splits. Initially 16MB/s.")
     @Nullable
     Long segmentTargetBytesPerSecond;
 

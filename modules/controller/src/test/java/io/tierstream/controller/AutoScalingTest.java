@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /** The scaling policy in a closed loop with simulated load. All durations are virtual time. */
 class AutoScalingTest {
-    private static final double TARGET = (double) StreamConfig.DEFAULT.segmentTargetBytesPerSecond();
+    private static final double TARGET = (double) TestCluster.STREAM_CONFIG.segmentTargetBytesPerSecond();
 
     private final TestCluster cluster = TestCluster.startCluster(1);
     private final FakeContainers containers = cluster.containers;

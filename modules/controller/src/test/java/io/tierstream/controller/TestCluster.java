@@ -1,5 +1,7 @@
 package io.tierstream.controller;
 
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.Routing;
 import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
@@ -34,6 +36,9 @@ import java.util.function.BooleanSupplier;
 
 /** Three voters, further nodes on demand, and a client, in a simulated world. */
 final class TestCluster {
+    /** The loads of the scaling scenarios are chosen for this segment target. */
+    static final StreamConfig STREAM_CONFIG = new StreamConfig(Routing.ORDERED, 4_000_000, 0, Priority.NORMAL);
+
     static final Duration TIMEOUT = Duration.ofSeconds(30);
     static final List<Integer> VOTER_IDS = List.of(1, 2, 3);
 
@@ -193,7 +198,7 @@ final class TestCluster {
 
     Layout createStream(String name, String... boundaries) {
         return (Layout) callController(
-                new CreateStream(world.getRandom().nextLong(), name, StreamConfig.DEFAULT, toKeys(boundaries)));
+                new CreateStream(world.getRandom().nextLong(), name, STREAM_CONFIG, toKeys(boundaries)));
     }
 
     ScaleStream createScaleRequest(String name, List<Bytes> splits, List<Bytes> merges) {

@@ -1,5 +1,7 @@
 package io.tierstream.store;
 
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.Routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.FenceMessage.FenceState;
@@ -52,7 +54,7 @@ import org.junit.jupiter.api.BeforeEach;
 
 /** A store with one container, which holds the active segment {@link #ROOT} of one stream. */
 abstract class StoreFixture {
-    static final StreamInfo STREAM = new StreamInfo(1, "fleet", StreamConfig.DEFAULT, 0);
+    static final StreamInfo STREAM = new StreamInfo(1, "fleet", new StreamConfig(Routing.ORDERED, 4_000_000, 0, Priority.NORMAL), 0);
     static final long ROOT = 1;
     static final SegmentInfo LEFT = new SegmentInfo(2, new KeyRange(Bytes.EMPTY, Bytes.ofUtf8("m")), 0);
     static final SegmentInfo RIGHT = new SegmentInfo(3, new KeyRange(Bytes.ofUtf8("m"), null), 0);

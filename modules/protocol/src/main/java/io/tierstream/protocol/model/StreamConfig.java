@@ -24,7 +24,7 @@ public record StreamConfig(
         long quotaBytesPerSecond,
         @Since(4) List<DeclaredColumn> columns,
         @Since(4) Storage storage) {
-    public static final StreamConfig DEFAULT = new StreamConfig(Routing.ORDERED, 4_000_000, 0, Priority.NORMAL);
+    public static final StreamConfig DEFAULT = new StreamConfig(Routing.ORDERED, 16_000_000, 0, Priority.NORMAL);
 
     /** Creates the settings of a stream without declared columns. */
     public StreamConfig(
