@@ -10,7 +10,6 @@ import io.tierstream.protocol.message.SegmentMessage.GetLoad;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
-import io.tierstream.protocol.model.StreamConfig;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;

@@ -1,7 +1,5 @@
 package io.tierstream.controller;
 
-import io.tierstream.protocol.model.Priority;
-import io.tierstream.protocol.model.Routing;
 import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
 import io.tierstream.protocol.message.ControllerMessage.CreateStream;
@@ -14,6 +12,8 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.rpc.ControllerClient;
@@ -197,8 +197,8 @@ final class TestCluster {
     }
 
     Layout createStream(String name, String... boundaries) {
-        return (Layout) callController(
-                new CreateStream(world.getRandom().nextLong(), name, STREAM_CONFIG, toKeys(boundaries)));
+        return (Layout)
+                callController(new CreateStream(world.getRandom().nextLong(), name, STREAM_CONFIG, toKeys(boundaries)));
     }
 
     ScaleStream createScaleRequest(String name, List<Bytes> splits, List<Bytes> merges) {

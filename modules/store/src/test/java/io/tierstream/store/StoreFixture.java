@@ -1,7 +1,5 @@
 package io.tierstream.store;
 
-import io.tierstream.protocol.model.Priority;
-import io.tierstream.protocol.model.Routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.message.FenceMessage.FenceState;
@@ -27,6 +25,8 @@ import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.NodeInfo;
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
@@ -54,7 +54,8 @@ import org.junit.jupiter.api.BeforeEach;
 
 /** A store with one container, which holds the active segment {@link #ROOT} of one stream. */
 abstract class StoreFixture {
-    static final StreamInfo STREAM = new StreamInfo(1, "fleet", new StreamConfig(Routing.ORDERED, 4_000_000, 0, Priority.NORMAL), 0);
+    static final StreamInfo STREAM =
+            new StreamInfo(1, "fleet", new StreamConfig(Routing.ORDERED, 4_000_000, 0, Priority.NORMAL), 0);
     static final long ROOT = 1;
     static final SegmentInfo LEFT = new SegmentInfo(2, new KeyRange(Bytes.EMPTY, Bytes.ofUtf8("m")), 0);
     static final SegmentInfo RIGHT = new SegmentInfo(3, new KeyRange(Bytes.ofUtf8("m"), null), 0);
