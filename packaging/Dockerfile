@@ -13,6 +13,6 @@ COPY lib /opt/tierstream/lib
 USER tierstream
 ENV TIERSTREAM_SET_DATA_DIRECTORY=/var/lib/tierstream/data
 VOLUME /var/lib/tierstream
-EXPOSE 7400 7401 7403
+EXPOSE 7400 7401 7402 7403
 ENTRYPOINT ["/opt/tierstream/bin/tierstream"]
 CMD ["node"]

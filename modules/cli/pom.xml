@@ -159,6 +159,11 @@
                     <scope>test</scope>
                 </dependency>
                 <dependency>
+                    <groupId>com.fasterxml.jackson.dataformat</groupId>
+                    <artifactId>jackson-dataformat-yaml</artifactId>
+                    <scope>test</scope>
+                </dependency>
+                <dependency>
                     <groupId>org.apache.kafka</groupId>
                     <artifactId>kafka-streams</artifactId>
                     <version>${kafka-tools.version}</version>

@@ -96,7 +96,7 @@ final class ClusterReport {
                         .flatMap(known -> known.members().stream())
                         .map(Member::node)
                         .filter(node -> node.kafkaPort() > 0)
-                        .map(node -> new Address(node.address().host(), node.kafkaPort()).toString())
+                        .map(node -> new Address(node.getExternalAddress().host(), node.kafkaPort()).toString())
                         .collect(Collectors.joining(","));
         if (cluster != null) {
             for (int id : cluster.getSpec().getNodeIds()) {

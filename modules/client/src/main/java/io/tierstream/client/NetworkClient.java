@@ -1,5 +1,7 @@
 package io.tierstream.client;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tierstream.client.cluster.CredentialTransport;
 import io.tierstream.protocol.model.Address;
@@ -128,9 +130,23 @@ final class NetworkClient implements TierstreamClient {
     private synchronized void shareView(ClusterView view) {
         if (!aborted && (newestView == null || view.version() > newestView.version())) {
             newestView = view;
+            runtime.setAddressTranslations(listExternalAddresses(view));
             loops.forEach(this::offerNewestView);
             readerLoops.forEach(this::offerNewestView);
         }
+    }
+
+    /** A client that was given the advertised host of a node is in the nodes' network, and needs no external address. */
+    private Map<Address, Address> listExternalAddresses(ClusterView view) {
+        Map<Address, Address> externalAddresses = new HashMap<>();
+        for (ClusterView.Member member : view.members()) {
+            Address address = member.node().address();
+            if (endpoints.stream().anyMatch(endpoint -> endpoint.host().equalsIgnoreCase(address.host()))) {
+                return Map.of();
+            }
+            externalAddresses.put(address, member.node().getExternalAddress());
+        }
+        return externalAddresses;
     }
 
     private synchronized void offerNewestView(ClientLoop loop) {

@@ -1,5 +1,6 @@
 package io.tierstream.controller;
 
+import io.tierstream.protocol.security.AuditLog;
 import io.tierstream.protocol.message.DeadlineMessage.ClockReading;
 import io.tierstream.protocol.message.DeadlineMessage.ExpiringRequest;
 import io.tierstream.protocol.message.Message;
@@ -90,7 +91,7 @@ public final class RequestServer {
             public void onMessage(Connection connection, Message message) {
                 message.release();
                 if (message instanceof Request(long requestId, Message body)) {
-                    Consumer<Message> reply = result -> connection.send(new Response(requestId, result));
+                    Consumer<Message> reply = AuditLog.wrapReply(connection, body, result -> connection.send(new Response(requestId, result)));
                     Replies.runOrFail(reply, () -> {
                         if (expectedCluster != null) {
                             handler.checkCluster(expectedCluster);

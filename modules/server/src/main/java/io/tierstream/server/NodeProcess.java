@@ -101,7 +101,7 @@ public final class NodeProcess implements AutoCloseable {
                 DataDirectory.open(config.getValue(Settings.DATA_DIRECTORY), config.getValue(Settings.NODE_ID)));
         this.identityWriter = resources.addResource(new RetryingWriter());
         this.positionWriter = resources.addResource(new PositionWriter(dataDirectory.getPositionPath()));
-        this.security = new NodeSecurity(config);
+        this.security = resources.addResource(new NodeSecurity(config));
         dataDirectory.recordSecurity(config.getValue(Settings.SECURITY_ENABLED));
         this.workers = resources.addResource(createWorkers());
         NodeSpec spec = NodeSpec.of(
@@ -200,7 +200,7 @@ public final class NodeProcess implements AutoCloseable {
     /** Opens the slow resources in parallel, and the event loops last, so that the loops are closed before them. */
     private NodeResources openResources(NodeInfo self, JournalConfig journalConfig)
             throws IOException, ExecutionException {
-        var runtime = new NettyRuntime(fatalErrorHandler, security.createNodePortTls());
+        var runtime = new NettyRuntime(fatalErrorHandler, security.getNodePortTls());
         runtime.setMaxBacklogBytes(Math.max(config.getValue(Settings.MEMORY_BUDGET) / 8, MIN_BACKLOG_BYTES));
         var raftResources = new ResourceStack();
         try (ExecutorService starter = Executors.newCachedThreadPool()) {
@@ -316,7 +316,7 @@ public final class NodeProcess implements AutoCloseable {
                 config.getValue(Settings.VOTERS).stream().collect(Collectors.toMap(Voter::nodeId, Voter::raftAddress)),
                 config.getValue(Settings.LISTEN_HOST),
                 dataDirectory.getRaftPath(),
-                security.createRaftPortTls());
+                security.getRaftPortTls());
         return raftResources.addResource(new RatisConsensus(ratisConfig, fatalErrorHandler));
     }
 

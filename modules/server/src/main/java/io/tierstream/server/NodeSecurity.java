@@ -1,5 +1,6 @@
 package io.tierstream.server;
 
+import io.tierstream.server.security.CertificateReloader;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.handler.ssl.ClientAuth;
 import io.tierstream.controller.TokenSynchronizer.LegacyFile;
@@ -20,39 +21,47 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Applies a node's security settings to its listeners. While security is disabled, only the connection limit applies. */
-final class NodeSecurity {
+final class NodeSecurity implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeSecurity.class);
 
     private final NodeConfig config;
-    private final @Nullable SecurityDirectory directory;
+    private final @Nullable CertificateReloader certificates;
     private final @Nullable AccessControl accessControl;
 
     NodeSecurity(NodeConfig config) {
         this.config = config;
-        this.directory = config.getValue(Settings.SECURITY_ENABLED)
+        SecurityDirectory directory = config.getValue(Settings.SECURITY_ENABLED)
                 ? new SecurityDirectory(
                         config.getValue(Settings.SECURITY_DIRECTORY).orElseThrow())
                 : null;
         this.accessControl = directory == null ? null : directory.createAccessControl();
+        this.certificates = directory == null ? null : new CertificateReloader(directory, config.getOwnHosts());
         if (directory == null) {
             LOGGER.info("Serving listen.host={} without TLS and authentication", config.getValue(Settings.LISTEN_HOST));
         }
     }
 
     @Nullable
-    Tls createNodePortTls() {
-        return directory == null ? null : directory.createTls(ClientAuth.OPTIONAL);
+    Tls getNodePortTls() {
+        return certificates == null ? null : certificates.getTls(ClientAuth.OPTIONAL);
     }
 
     @Nullable
-    Tls createRaftPortTls() {
-        return directory == null ? null : directory.createTls(ClientAuth.REQUIRE);
+    Tls getRaftPortTls() {
+        return certificates == null ? null : certificates.getTls(ClientAuth.REQUIRE);
     }
 
     EdgeSecurity createEdgeSecurity() {
-        return directory == null || accessControl == null
+        return certificates == null || accessControl == null
                 ? EdgeSecurity.DISABLED
-                : directory.createEdgeSecurity(accessControl);
+                : EdgeSecurity.of(certificates.getTls(ClientAuth.NONE), accessControl);
+    }
+
+    @Override
+    public void close() {
+        if (certificates != null) {
+            certificates.close();
+        }
     }
 
     /** Returns the registry with which all services of the node's port must register. */

@@ -50,7 +50,7 @@ class AbandonedHandshakeTest implements ConnectionHandler {
         var authority = new ClusterAuthority(directory);
         authority.generateFiles(List.of(SecuredCluster.HOST));
         Tls tls = new SecurityDirectory(authority.getNodeDirectory(SecuredCluster.HOST)).createTls(ClientAuth.OPTIONAL);
-        var blockingContext = new DelegatingSslContext(tls.serverContext()) {
+        var blockingContext = new DelegatingSslContext(tls.getServerContext()) {
             @Override
             protected void initEngine(SSLEngine engine) {
                 handshakeCount.incrementAndGet();
@@ -58,7 +58,7 @@ class AbandonedHandshakeTest implements ConnectionHandler {
                 serverResumed.join();
             }
         };
-        serverRuntime = new NettyRuntime(fatalErrors::add, new Tls(tls.clientContext(), blockingContext));
+        serverRuntime = new NettyRuntime(fatalErrors::add, new Tls(tls.getClientContext(), blockingContext));
         otherServerRuntime = new NettyRuntime(fatalErrors::add, tls);
         clientRuntime = new NettyRuntime(fatalErrors::add, Tls.createForClient(authority.getCaFile()));
         server = startServer(serverRuntime);

@@ -59,14 +59,14 @@ class HandshakeBacklogTest {
         var authority = new ClusterAuthority(directory);
         authority.generateFiles(List.of(SecuredCluster.HOST));
         Tls tls = new SecurityDirectory(authority.getNodeDirectory(SecuredCluster.HOST)).createTls(ClientAuth.OPTIONAL);
-        var serverContext = new DelegatingSslContext(tls.serverContext()) {
+        var serverContext = new DelegatingSslContext(tls.getServerContext()) {
             @Override
             protected void initEngine(SSLEngine engine) {
                 delayHandshake();
             }
         };
         var clientContext = new DelegatingSslContext(
-                Tls.createForClient(authority.getCaFile()).clientContext()) {
+                Tls.createForClient(authority.getCaFile()).getClientContext()) {
             @Override
             protected void initEngine(SSLEngine engine) {}
 
@@ -75,7 +75,7 @@ class HandshakeBacklogTest {
                 handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
             }
         };
-        serverRuntime = new NettyRuntime(fatalErrors::add, new Tls(tls.clientContext(), serverContext));
+        serverRuntime = new NettyRuntime(fatalErrors::add, new Tls(tls.getClientContext(), serverContext));
         clientRuntime = new NettyRuntime(fatalErrors::add, new Tls(clientContext, null));
         NettyServer server = serverRuntime.listen(SecuredCluster.HOST, 0, SecuredCluster.HOST);
         server.register(Service.CONTROLLER, serverRuntime.createLoop("service"), _ -> new MessageCounter());

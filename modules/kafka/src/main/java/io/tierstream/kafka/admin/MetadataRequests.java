@@ -98,7 +98,7 @@ public record MetadataRequests(Backend backend) {
                     .forEach(node -> response.brokers()
                             .add(new MetadataResponseBroker()
                                     .setNodeId(node.nodeId())
-                                    .setHost(node.address().host())
+                                    .setHost(node.getExternalAddress().host())
                                     .setPort(node.kafkaPort())
                                     .setRack(node.zone())));
             if (request.includeClusterAuthorizedOperations()) {
@@ -137,7 +137,7 @@ public record MetadataRequests(Backend backend) {
         return node == null
                 ? response.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code())
                 : response.setNodeId(node.nodeId())
-                        .setHost(node.address().host())
+                        .setHost(node.getExternalAddress().host())
                         .setPort(node.kafkaPort());
     }
 

@@ -1,5 +1,6 @@
 package io.tierstream.protocol.security;
 
+import io.tierstream.protocol.netty.Tls;
 import io.netty.handler.ssl.SslContext;
 import io.tierstream.protocol.model.Token;
 import org.jspecify.annotations.Nullable;
@@ -11,21 +12,21 @@ import org.jspecify.annotations.Nullable;
 public final class EdgeSecurity {
     public static final EdgeSecurity DISABLED = new EdgeSecurity(null, null);
 
-    private final @Nullable SslContext tlsContext;
+    private final @Nullable Tls tls;
     private final @Nullable AccessControl accessControl;
 
-    private EdgeSecurity(@Nullable SslContext tlsContext, @Nullable AccessControl accessControl) {
-        this.tlsContext = tlsContext;
+    private EdgeSecurity(@Nullable Tls tls, @Nullable AccessControl accessControl) {
+        this.tls = tls;
         this.accessControl = accessControl;
     }
 
-    public static EdgeSecurity of(SslContext tlsContext, AccessControl accessControl) {
-        return new EdgeSecurity(tlsContext, accessControl);
+    public static EdgeSecurity of(Tls tls, AccessControl accessControl) {
+        return new EdgeSecurity(tls, accessControl);
     }
 
     /** Returns the server context, which asks for no client certificate, or null when security is disabled. */
     public @Nullable SslContext getTlsContext() {
-        return tlsContext;
+        return tls == null ? null : tls.getServerContext();
     }
 
     /**

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param reopenedJournalIncarnation the incarnation of a journal replica that was reopened after an I/O error, or 0
  * @param restoreSourceSet whether the node has the setting {@code restore.cluster-id}
  * @param journalFailed whether {@code roles} lacks the journal role only because the replica is out of service
+ * @param externalHost the setting {@code external.host}, or null
  * @param release null in a registration before format version 4
  */
 public record NodeInfo(
@@ -30,7 +31,8 @@ public record NodeInfo(
         @Since(2) long reopenedJournalIncarnation,
         @Since(3) boolean restoreSourceSet,
         @Since(3) boolean journalFailed,
-        @Since(4) @Nullable Release release) {
+        @Since(4) @Nullable Release release,
+        @Since(4) @Nullable String externalHost) {
     /** Describes a node whose journal replica has the incarnation of its process. */
     public NodeInfo(
             int nodeId,
@@ -53,7 +55,7 @@ public record NodeInfo(
                 0,
                 false,
                 false,
-                Release.UNNAMED);
+                Release.UNNAMED, null);
     }
 
     /** Describes a node without Kafka and HTTP listeners. */
@@ -81,7 +83,7 @@ public record NodeInfo(
                 journalIncarnation,
                 restoreSourceSet,
                 journalFailed,
-                release);
+                release, externalHost);
     }
 
     public NodeInfo withRestoreSourceSet(boolean set) {
@@ -97,7 +99,7 @@ public record NodeInfo(
                 reopenedJournalIncarnation,
                 set,
                 journalFailed,
-                release);
+                release, externalHost);
     }
 
     public NodeInfo withRelease(Release newRelease) {
@@ -113,7 +115,16 @@ public record NodeInfo(
                 reopenedJournalIncarnation,
                 restoreSourceSet,
                 journalFailed,
-                newRelease);
+                newRelease, externalHost);
+    }
+
+    public NodeInfo withExternalHost(@Nullable String host) {
+        return new NodeInfo(nodeId, incarnation, address, zone, roles, containerCapacity, kafkaPort, httpUrl, reopenedJournalIncarnation, restoreSourceSet, journalFailed, release, host);
+    }
+
+    /** Returns the address for clients outside the nodes' network, which is {@code address} unless the node has an external host. */
+    public Address getExternalAddress() {
+        return externalHost == null ? address : new Address(externalHost, address.port());
     }
 
     public Release getRelease() {
@@ -144,7 +155,7 @@ public record NodeInfo(
                 reopenedJournalIncarnation,
                 restoreSourceSet,
                 newJournalFailed,
-                release);
+                release, externalHost);
     }
 
     public enum Role {

@@ -135,7 +135,7 @@ final class NettyEventLoop implements EventLoop {
         checkThread();
         NettyServer localServer = runtime.findLocalServer(address);
         return localServer == null
-                ? SocketConnection.connect(this, address, service, handler)
+                ? SocketConnection.connect(this, runtime.translateAddress(address), service, handler)
                 : LocalConnection.connect(this, localServer.findBinding(service), handler);
     }
 

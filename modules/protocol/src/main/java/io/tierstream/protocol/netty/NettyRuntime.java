@@ -1,5 +1,6 @@
 package io.tierstream.protocol.netty;
 
+import java.util.Map;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.internal.PlatformDependent;
 import io.tierstream.protocol.model.Address;
@@ -40,6 +41,7 @@ public final class NettyRuntime implements AutoCloseable {
     private final ProblemRegistry problemRegistry = new ProblemRegistry();
     private final MetricRegistry metricRegistry = new MetricRegistry();
     private final List<NettyEventLoop> loops = new CopyOnWriteArrayList<>();
+    private volatile Map<Address, Address> translations = Map.of();
 
     /** Cached, because asking a loop reads a cache line that it keeps writing. */
     @SuppressWarnings("ThreadLocalUsage")
@@ -94,6 +96,15 @@ public final class NettyRuntime implements AutoCloseable {
     /** Returns the direct memory that the allocator holds for small buffers. */
     public static long getArenaBytes() {
         return ALLOCATOR.metric().usedDirectMemory();
+    }
+
+    /** Makes later connections to a key of {@code newTranslations} go to its value, whose host name TLS then verifies. */
+    public void setAddressTranslations(Map<Address, Address> newTranslations) {
+        translations = Map.copyOf(newTranslations);
+    }
+
+    Address translateAddress(Address address) {
+        return translations.getOrDefault(address, address);
     }
 
     public ProblemRegistry getProblemRegistry() {

@@ -48,7 +48,7 @@ public final class NettyServer implements ServiceRegistry {
                                 new Handshake(acceptLoop, channel, bindings::get, limiter),
                                 tls == null
                                         ? null
-                                        : new OptionalSslHandler(Objects.requireNonNull(tls.serverContext())));
+                                        : new OptionalSslHandler(Objects.requireNonNull(tls.getServerContext())));
                     }
                 })
                 .bind(InetAddress.getByName(listenHost), port)

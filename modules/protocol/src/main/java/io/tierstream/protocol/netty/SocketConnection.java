@@ -431,7 +431,7 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
 
     private @Nullable SslHandler createTlsHandler(String hostName, int port) {
         Tls tls = loop.getRuntime().getTls();
-        return tls == null ? null : tls.clientContext().newHandler(loop.getAllocator(), hostName, port);
+        return tls == null ? null : tls.getClientContext().newHandler(loop.getAllocator(), hostName, port);
     }
 
     /** With TLS, all output, and so any token, stays queued until the handshake has verified the node. */
@@ -465,7 +465,7 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
                         Objects.requireNonNullElse(cause.getCause(), cause).getMessage());
         logWarning(reason);
         // A client reports the reason if no other node answers.
-        if (Objects.requireNonNull(loop.getRuntime().getTls()).serverContext() == null) {
+        if (Objects.requireNonNull(loop.getRuntime().getTls()).getServerContext() == null) {
             deliverMessage(new Failure(ErrorCode.UNAVAILABLE, reason));
         }
     }

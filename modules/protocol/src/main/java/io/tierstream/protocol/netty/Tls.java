@@ -18,16 +18,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The TLS 1.3 contexts of a {@link NettyRuntime}, from PEM files. Netty uses BoringSSL where its native library loads, and
- * the JDK otherwise. The connecting side verifies the host name. A peer with a certificate of the CA is a node.
- *
- * @param serverContext null for a client
+ * the JDK otherwise. The connecting side verifies the host name. A peer with a certificate of the CA is a node. Thread-safe.
  */
-public record Tls(SslContext clientContext, @Nullable SslContext serverContext) {
+public final class Tls {
     public static final String CA_FILE_NAME = "ca.pem";
     public static final String CERTIFICATE_FILE_NAME = "node.pem";
     public static final String KEY_FILE_NAME = "node.key";
 
     private static final String PROTOCOL = "TLSv1.3";
+
+    private volatile SslContext clientContext;
+    private volatile @Nullable SslContext serverContext;
+
+    /** {@code serverContext} is null for a client. */
+    public Tls(SslContext clientContext, @Nullable SslContext serverContext) {
+        this.clientContext = clientContext;
+        this.serverContext = serverContext;
+    }
 
     /** Returns the contexts of a client, which has no certificate. */
     public static Tls createForClient(Path caFile) {
@@ -50,11 +57,25 @@ public record Tls(SslContext clientContext, @Nullable SslContext serverContext) 
      */
     public static Tls createForNode(Path caFile, Path certificateFile, Path keyFile, ClientAuth clientAuth) {
         return new Tls(
-                createForClient(caFile, certificateFile, keyFile).clientContext(),
+                createForClient(caFile, certificateFile, keyFile).getClientContext(),
                 createServerContext(caFile, certificateFile, keyFile, clientAuth));
     }
 
-    public static SslContext createServerContext(
+    public SslContext getClientContext() {
+        return clientContext;
+    }
+
+    public @Nullable SslContext getServerContext() {
+        return serverContext;
+    }
+
+    /** Makes later handshakes use the contexts of {@code other}. Open connections keep theirs. */
+    public void replaceContexts(Tls other) {
+        clientContext = other.clientContext;
+        serverContext = other.serverContext;
+    }
+
+    private static SslContext createServerContext(
             Path caFile, Path certificateFile, Path keyFile, ClientAuth clientAuth) {
         return buildContext(
                 certificateFile,

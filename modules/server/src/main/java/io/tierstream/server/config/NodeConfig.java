@@ -1,5 +1,6 @@
 package io.tierstream.server.config;
 
+import java.util.stream.Stream;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.NodeInfo.Role;
@@ -111,6 +112,12 @@ public final class NodeConfig {
         return port == 0 ? null : scheme + new Address(getValue(Settings.ADVERTISED_HOST), port);
     }
 
+    /** Returns {@code advertised.host}, and {@code external.host} if it is set. */
+    public List<String> getOwnHosts() {
+        return Stream.concat(Stream.of(getValue(Settings.ADVERTISED_HOST)), getValue(Settings.EXTERNAL_HOST).stream())
+                .toList();
+    }
+
     public Address getAdvertisedAddress() {
         return new Address(getValue(Settings.ADVERTISED_HOST), getValue(Settings.LISTEN_PORT));
     }
@@ -174,9 +181,17 @@ public final class NodeConfig {
     }
 
     private void validateAdvertisedHost() {
-        String host = getValue(Settings.ADVERTISED_HOST);
+        validateHost(Settings.ADVERTISED_HOST, getValue(Settings.ADVERTISED_HOST));
+        getValue(Settings.EXTERNAL_HOST).ifPresent(host -> validateHost(Settings.EXTERNAL_HOST, host));
+    }
+
+    private void validateHost(Setting<?> setting, String host) {
         if (List.of("0.0.0.0", "::", "[::]").contains(host)) {
-            throw createRefusal("setting advertised.host: '%s' is not an address that other processes can reach", host);
+            throw createRefusal(
+                    "setting %s: '%s' is not an address that other processes can reach", setting.name(), host);
+        }
+        if (host.matches("[^:]*:[0-9]*|.*[/\\s].*")) {
+            throw createRefusal("setting %s: '%s' must be a host name or an IP address, without a port", setting.name(), host);
         }
     }
 

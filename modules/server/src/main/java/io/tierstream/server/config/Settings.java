@@ -64,6 +64,11 @@ public final class Settings {
             config -> config.findVoter().map(voter -> voter.address().host()).orElse(config.getValue(LISTEN_HOST)),
             "The host name or address under which clients and other nodes reach this node.");
 
+    public static final Setting<Optional<String>> EXTERNAL_HOST = defineOptional(
+            "external.host",
+            SettingType.TEXT,
+            "A second name of this node, with the same ports, for Kafka clients and for Java clients none of whose endpoints has a node's `advertised.host`.");
+
     public static final Setting<Optional<Path>> SECURITY_DIRECTORY = defineOptional(
             "security.directory",
             SettingType.PATH,

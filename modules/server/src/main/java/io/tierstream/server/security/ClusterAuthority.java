@@ -59,7 +59,7 @@ public record ClusterAuthority(Path directory) {
     private static final Duration CA_VALIDITY = Duration.ofDays(3650);
     private static final Duration NODE_VALIDITY = Duration.ofDays(825);
     private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(1);
-    private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]{0,252}");
+    private static final Pattern HOST_NAME = Pattern.compile("(\\*\\.)?[A-Za-z0-9][A-Za-z0-9.-]{0,252}");
 
     public Path getCaFile() {
         return directory.resolve(SecurityDirectory.CA_FILE);
@@ -70,12 +70,15 @@ public record ClusterAuthority(Path directory) {
     }
 
     public Path getNodeDirectory(String host) {
-        return directory.resolve("nodes").resolve(host);
+        return directory.resolve("nodes").resolve(splitNames(host).getFirst());
     }
 
-    /** Generates the CA and the first token unless they exist, and then the directory of each host that has none. */
+    /**
+     * Generates the CA and the first token unless they exist, and then the directory of each host that has none. Further names
+     * of a host follow it after {@code +}.
+     */
     public void generateFiles(List<String> hosts) throws IOException {
-        for (String host : hosts) {
+        for (String host : hosts.stream().flatMap(names -> splitNames(names).stream()).toList()) {
             if (!isAddress(host) && !HOST_NAME.matcher(host).matches()) {
                 throw new TierstreamException(
                         ErrorCode.INVALID_ARGUMENT, "host='%s' is not a host name or an IP address".formatted(host));
@@ -131,8 +134,10 @@ public record ClusterAuthority(Path directory) {
                 .generatePrivate(new PKCS8EncodedKeySpec(readPem(directory.resolve(CA_KEY_FILE))));
         KeyPair keys = generateKeyPair();
         List<GeneralName> names = new ArrayList<>();
-        names.add(new GeneralName(isAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host));
-        if (host.equals("127.0.0.1")) {
+        for (String name : splitNames(host)) {
+            names.add(new GeneralName(isAddress(name) ? GeneralName.iPAddress : GeneralName.dNSName, name));
+        }
+        if (splitNames(host).contains("127.0.0.1")) {
             names.add(new GeneralName(GeneralName.dNSName, "localhost"));
         }
         X509v3CertificateBuilder certificate = createBuilder(
@@ -153,6 +158,10 @@ public record ClusterAuthority(Path directory) {
         for (String name : List.of(SecurityDirectory.CA_FILE, SecurityDirectory.CLUSTER_FILE)) {
             writeFile(nodeDirectory.resolve(name), Files.readString(directory.resolve(name)));
         }
+    }
+
+    private static List<String> splitNames(String host) {
+        return List.of(host.split("\\+", -1));
     }
 
     private static boolean isAddress(String host) {

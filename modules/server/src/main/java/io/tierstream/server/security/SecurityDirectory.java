@@ -36,13 +36,6 @@ public record SecurityDirectory(Path path) {
                 path.resolve(CA_FILE), path.resolve(CERTIFICATE_FILE), path.resolve(KEY_FILE), clientAuth);
     }
 
-    public EdgeSecurity createEdgeSecurity(AccessControl accessControl) {
-        return EdgeSecurity.of(
-                Tls.createServerContext(
-                        path.resolve(CA_FILE), path.resolve(CERTIFICATE_FILE), path.resolve(KEY_FILE), ClientAuth.NONE),
-                accessControl);
-    }
-
     public AccessControl createAccessControl() {
         Map<String, String> properties = NodeConfig.readSettings(path.resolve(CLUSTER_FILE));
         if (!FORMAT_VERSION.equals(properties.get(VERSION_PROPERTY))) {

@@ -1,5 +1,6 @@
 package io.tierstream.protocol.security;
 
+import io.tierstream.protocol.netty.Tls;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.tierstream.protocol.model.Bytes;
@@ -25,8 +26,8 @@ public final class SimulatedToken {
 
     /** Its TLS context is a placeholder. */
     public EdgeSecurity createSecurity() throws SSLException {
-        return EdgeSecurity.of(
-                SslContextBuilder.forClient().sslProvider(SslProvider.JDK).build(), control);
+        var context = SslContextBuilder.forClient().sslProvider(SslProvider.JDK).build();
+        return EdgeSecurity.of(new Tls(context, context), control);
     }
 
     /** Returns a session whose connections do not send the token. */

@@ -1,5 +1,6 @@
 package io.tierstream.store.container;
 
+import io.tierstream.protocol.security.AuditLog;
 import io.tierstream.protocol.message.FenceMessage;
 import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
@@ -266,8 +267,8 @@ final class ContainerServices {
         for (long segmentId : getSegmentIds(request.body())) {
             Stream.ofNullable(context.state().findSegment(segmentId)).forEach(segments::add);
         }
-        return result -> context.state()
-                .runWithSegments(segments, () -> connection.send(new Response(request.requestId(), result)));
+        return AuditLog.wrapReply(connection, request.body(), result -> context.state()
+                .runWithSegments(segments, () -> connection.send(new Response(request.requestId(), result))));
     }
 
     /** Returns the segments that a request must find even if they have left memory. */
