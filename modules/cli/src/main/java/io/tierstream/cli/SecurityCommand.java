@@ -32,7 +32,8 @@ final class SecurityCommand {
                             paramLabel = "HOST",
                             split = ",",
                             required = true,
-                            description = "The advertised.host of a node. Further names, such as its external.host or a wildcard, follow after +.")
+                            description =
+                                    "The advertised.host of a node. Further names, such as its external.host or a wildcard, follow after +.")
                     List<String> hosts)
             throws IOException {
         var authority = new ClusterAuthority(directory);

@@ -43,12 +43,14 @@ class DashboardIT {
                         .findValuesAsText("expr");
                 assertThat(queries).hasSizeGreaterThan(20);
                 for (String query : queries) {
-                    KafkaClients.waitUntil(query, () -> hasSamples(prometheus, query.replace("$__rate_interval", "5m")));
+                    KafkaClients.waitUntil(
+                            query, () -> hasSamples(prometheus, query.replace("$__rate_interval", "5m")));
                 }
                 assertThat(hasSamples(prometheus, "sum(tierstream_stream_appended_events_total{stream='s'}) == 3"))
                         .isTrue();
                 assertThat(hasSamples(
-                                prometheus, "tierstream_stream_refused_batches_total{stream='s',code='sequence_reused'}"))
+                                prometheus,
+                                "tierstream_stream_refused_batches_total{stream='s',code='sequence_reused'}"))
                         .isTrue();
                 assertThat(prometheus.fetchJson("GET /api/v1/rules", "").findValuesAsText("health"))
                         .containsOnly("ok");
@@ -78,14 +80,14 @@ class DashboardIT {
                 .map(nodeId ->
                         URI.create(cluster.getNodeConfig(nodeId).findHttpUrl()).getAuthority())
                 .toList();
-        Path configFile = Files.writeString(directory.resolve("prometheus.yml"), """
+        Path configFile = Files.writeString(
+                directory.resolve("prometheus.yml"), """
                 global: {scrape_interval: 2s, evaluation_interval: 1s}
                 rule_files: [%s]
                 scrape_configs:
                   - job_name: tierstream
                     static_configs: [targets: %s]
-                """.formatted(
-                        DOCS_DIRECTORY.resolve("alerts.yml"), targets));
+                """.formatted(DOCS_DIRECTORY.resolve("alerts.yml"), targets));
         return new ProcessBuilder(
                         "prometheus",
                         "--config.file=" + configFile,

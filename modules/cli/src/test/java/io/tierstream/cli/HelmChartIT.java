@@ -59,7 +59,8 @@ class HelmChartIT {
                 .formatted(INTERNAL_DOMAIN, EXTERNAL_DOMAIN));
         try (var emulator = S3Emulator.start("127.0.0.1", 0, directory.resolve("objects"));
                 HttpClient httpClient = HttpCaller.createClient(directory.resolve("secrets/ca.pem"))) {
-            Map<String, JsonNode> manifests = parseManifests(renderChart("""
+            Map<String, JsonNode> manifests =
+                    parseManifests(renderChart("""
                     image: tierstream
                     nodeCount: %d
                     port: %d
@@ -70,11 +71,11 @@ class HelmChartIT {
                       journal.capacity: 256MiB
                       limits.max-connections: 2000000
                       store.warm-up: false
-                    """.formatted(
-                            NODE_COUNT, port, EXTERNAL_DOMAIN, emulator.getPort()))
-                    .assertStatus(0)
-                    .output());
-            assertThat(manifests).containsKeys("PodDisruptionBudget/fleet", "Service/fleet", "Service/fleet-3-external");
+                    """.formatted(NODE_COUNT, port, EXTERNAL_DOMAIN, emulator.getPort()))
+                            .assertStatus(0)
+                            .output());
+            assertThat(manifests)
+                    .containsKeys("PodDisruptionBudget/fleet", "Service/fleet", "Service/fleet-3-external");
             JsonNode container = manifests.get("StatefulSet/fleet").at("/spec/template/spec/containers/0");
             Files.writeString(
                     Files.createDirectories(directory.resolve("config")).resolve("node.properties"),
@@ -117,15 +118,24 @@ class HelmChartIT {
     void namesAMissingOrInvalidValue() throws IOException {
         String settings = "settings: {object-store.endpoint: 'http://127.0.0.1:1', object-store.bucket: b}\n";
         assertThat(renderChart(settings).assertStatus(1).errors()).contains("image must name");
-        assertThat(renderChart("image: i").assertStatus(1).errors()).contains("settings must have object-store.endpoint");
-        assertThat(renderChart(settings + "image: i\nnodeCount: 2").assertStatus(1).errors())
+        assertThat(renderChart("image: i").assertStatus(1).errors())
+                .contains("settings must have object-store.endpoint");
+        assertThat(renderChart(settings + "image: i\nnodeCount: 2")
+                        .assertStatus(1)
+                        .errors())
                 .contains("nodeCount=2 must be at least voterCount=3");
     }
 
     private CommandRunner.Result renderChart(String values) throws IOException {
         Path valuesFile = Files.writeString(directory.resolve("values.yaml"), values);
         return CommandRunner.waitForResult(new ProcessBuilder(
-                        "helm", "template", "fleet", CHART.toString(), "--namespace=trucks", "--kube-version=1.35.0", "--values=" + valuesFile)
+                        "helm",
+                        "template",
+                        "fleet",
+                        CHART.toString(),
+                        "--namespace=trucks",
+                        "--kube-version=1.35.0",
+                        "--values=" + valuesFile)
                 .start());
     }
 
@@ -143,7 +153,8 @@ class HelmChartIT {
                 "metadata.name", "fleet-" + ordinal,
                 "metadata.labels['apps.kubernetes.io/pod-index']", String.valueOf(ordinal),
                 "metadata.labels['topology.kubernetes.io/zone']", "zone-" + ordinal % 3);
-        String arguments = container.get("args").valueStream().map(JsonNode::asText).collect(Collectors.joining(" "));
+        String arguments =
+                container.get("args").valueStream().map(JsonNode::asText).collect(Collectors.joining(" "));
         ProcessBuilder builder = runner.createProcessBuilder(arguments.replace("/etc/tierstream/", "../"));
         Map<String, String> variables = builder.environment();
         for (JsonNode variable : container.get("env")) {
@@ -151,15 +162,19 @@ class HelmChartIT {
                     variable.get("name").asText(),
                     variable.has("value")
                             ? variable.get("value").asText().replace("$(POD_NAME)", variables.get("POD_NAME"))
-                            : fields.get(variable.at("/valueFrom/fieldRef/fieldPath").asText()));
+                            : fields.get(
+                                    variable.at("/valueFrom/fieldRef/fieldPath").asText()));
         }
         variables.put("TIERSTREAM_SET_OBJECT_STORE_ACCESS_KEY_ID", "test");
         variables.put("TIERSTREAM_SET_OBJECT_STORE_SECRET_ACCESS_KEY", "test");
         variables.put("TIERSTREAM_SET_LISTEN_HOST", getPodAddress(ordinal));
-        variables.merge("TIERSTREAM_JAVA_OPTS", " -Djdk.net.hosts.file=" + directory.resolve("internal"), String::concat);
-        return builder.directory(Files.createDirectories(directory.resolve("pod-" + ordinal)).toFile())
+        variables.merge(
+                "TIERSTREAM_JAVA_OPTS", " -Djdk.net.hosts.file=" + directory.resolve("internal"), String::concat);
+        return builder.directory(Files.createDirectories(directory.resolve("pod-" + ordinal))
+                        .toFile())
                 .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve("pods.log").toFile()))
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        directory.resolve("pods.log").toFile()))
                 .start();
     }
 
@@ -168,7 +183,9 @@ class HelmChartIT {
             var node = new HttpCaller(httpClient, "https://%s:%d".formatted(getPodAddress(ordinal), port + 3), null);
             String target = "GET " + probe.at("/httpGet/path").asText();
             KafkaClients.waitUntil(node.url() + " " + target, () -> {
-                assertThat(pods).as(() -> String.join("\n", KafkaClients.readCompleteLines(directory.resolve("pods.log")))).allMatch(Process::isAlive);
+                assertThat(pods)
+                        .as(() -> String.join("\n", KafkaClients.readCompleteLines(directory.resolve("pods.log"))))
+                        .allMatch(Process::isAlive);
                 try {
                     return node.sendRequest(target, "").statusCode() == 200;
                 } catch (IOException exception) {
@@ -179,8 +196,8 @@ class HelmChartIT {
     }
 
     private CommandRunner.Result runOutside(CommandRunner runner, String commandLine) throws IOException {
-        ProcessBuilder builder = runner.createProcessBuilder(
-                commandLine + " --ca-file secrets/ca.pem --token-file secrets/admin.token");
+        ProcessBuilder builder =
+                runner.createProcessBuilder(commandLine + " --ca-file secrets/ca.pem --token-file secrets/admin.token");
         builder.environment().put("TIERSTREAM_JAVA_OPTS", "-Djdk.net.hosts.file=" + directory.resolve("external"));
         return CommandRunner.waitForResult(builder.start()).assertStatus(0);
     }

@@ -1,7 +1,5 @@
 package io.tierstream.client;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tierstream.client.cluster.CredentialTransport;
 import io.tierstream.protocol.model.Address;
@@ -11,7 +9,9 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.netty.JvmCheck;
 import io.tierstream.protocol.netty.NettyRuntime;
 import io.tierstream.protocol.runtime.EventLoop;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;

@@ -1,6 +1,5 @@
 package io.tierstream.controller;
 
-import io.tierstream.protocol.security.AuditLog;
 import io.tierstream.protocol.message.DeadlineMessage.ClockReading;
 import io.tierstream.protocol.message.DeadlineMessage.ExpiringRequest;
 import io.tierstream.protocol.message.Message;
@@ -12,6 +11,7 @@ import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
+import io.tierstream.protocol.security.AuditLog;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -91,7 +91,8 @@ public final class RequestServer {
             public void onMessage(Connection connection, Message message) {
                 message.release();
                 if (message instanceof Request(long requestId, Message body)) {
-                    Consumer<Message> reply = AuditLog.wrapReply(connection, body, result -> connection.send(new Response(requestId, result)));
+                    Consumer<Message> reply = AuditLog.wrapReply(
+                            connection, body, result -> connection.send(new Response(requestId, result)));
                     Replies.runOrFail(reply, () -> {
                         if (expectedCluster != null) {
                             handler.checkCluster(expectedCluster);

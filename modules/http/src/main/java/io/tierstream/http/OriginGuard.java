@@ -23,7 +23,8 @@ final class OriginGuard {
         hostNames = Stream.of(
                         "localhost",
                         config.listenHost(),
-                        config.self().address().host(), config.self().getExternalAddress().host())
+                        config.self().address().host(),
+                        config.self().getExternalAddress().host())
                 .map(name -> name.toLowerCase(Locale.ROOT))
                 .distinct()
                 .toList();

@@ -1,6 +1,5 @@
 package io.tierstream.server;
 
-import io.tierstream.server.security.CertificateReloader;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.handler.ssl.ClientAuth;
 import io.tierstream.controller.TokenSynchronizer.LegacyFile;
@@ -12,6 +11,7 @@ import io.tierstream.protocol.security.AccessControl;
 import io.tierstream.protocol.security.EdgeSecurity;
 import io.tierstream.server.config.NodeConfig;
 import io.tierstream.server.config.Settings;
+import io.tierstream.server.security.CertificateReloader;
 import io.tierstream.server.security.SecurityDirectory;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

@@ -51,7 +51,8 @@ public record NodeSpec(
                         config.hasRole(Role.STORE) ? config.getValue(Settings.CONTAINER_LOOP_COUNT) : 0,
                         config.getValue(Settings.KAFKA_PORT),
                         config.findHttpUrl())
-                .withRelease(Release.CURRENT).withExternalHost(config.getValue(Settings.EXTERNAL_HOST).orElse(null));
+                .withRelease(Release.CURRENT)
+                .withExternalHost(config.getValue(Settings.EXTERNAL_HOST).orElse(null));
         Map<Integer, ControllerConfig.Voter> votersById = new TreeMap<>();
         // Only the settings decide whether this node has the controller role.
         savedVoters.stream()

@@ -1,8 +1,8 @@
 package io.tierstream.protocol.security;
 
-import io.tierstream.protocol.netty.Tls;
 import io.netty.handler.ssl.SslContext;
 import io.tierstream.protocol.model.Token;
+import io.tierstream.protocol.netty.Tls;
 import org.jspecify.annotations.Nullable;
 
 /**

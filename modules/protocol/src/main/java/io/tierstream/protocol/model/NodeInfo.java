@@ -55,7 +55,8 @@ public record NodeInfo(
                 0,
                 false,
                 false,
-                Release.UNNAMED, null);
+                Release.UNNAMED,
+                null);
     }
 
     /** Describes a node without Kafka and HTTP listeners. */
@@ -83,7 +84,8 @@ public record NodeInfo(
                 journalIncarnation,
                 restoreSourceSet,
                 journalFailed,
-                release, externalHost);
+                release,
+                externalHost);
     }
 
     public NodeInfo withRestoreSourceSet(boolean set) {
@@ -99,7 +101,8 @@ public record NodeInfo(
                 reopenedJournalIncarnation,
                 set,
                 journalFailed,
-                release, externalHost);
+                release,
+                externalHost);
     }
 
     public NodeInfo withRelease(Release newRelease) {
@@ -115,11 +118,25 @@ public record NodeInfo(
                 reopenedJournalIncarnation,
                 restoreSourceSet,
                 journalFailed,
-                newRelease, externalHost);
+                newRelease,
+                externalHost);
     }
 
     public NodeInfo withExternalHost(@Nullable String host) {
-        return new NodeInfo(nodeId, incarnation, address, zone, roles, containerCapacity, kafkaPort, httpUrl, reopenedJournalIncarnation, restoreSourceSet, journalFailed, release, host);
+        return new NodeInfo(
+                nodeId,
+                incarnation,
+                address,
+                zone,
+                roles,
+                containerCapacity,
+                kafkaPort,
+                httpUrl,
+                reopenedJournalIncarnation,
+                restoreSourceSet,
+                journalFailed,
+                release,
+                host);
     }
 
     /** Returns the address for clients outside the nodes' network, which is {@code address} unless the node has an external host. */
@@ -155,7 +172,8 @@ public record NodeInfo(
                 reopenedJournalIncarnation,
                 restoreSourceSet,
                 newJournalFailed,
-                release, externalHost);
+                release,
+                externalHost);
     }
 
     public enum Role {

@@ -36,7 +36,8 @@ class ClusterViewTest {
 
     @Test
     void advisesStoppingAnAwaitedNodeWhoseJournalHasFailed() {
-        var node = new NodeInfo(5, 1, new Address("node", 7400), "zone", List.of(), 1, 0, null, 0, false, true, null, null);
+        var node = new NodeInfo(
+                5, 1, new Address("node", 7400), "zone", List.of(), 1, 0, null, 0, false, true, null, null);
         var view = new ClusterView("cluster", 1, List.of(), List.of(new Member(node, NodeState.UP)), List.of());
 
         assertThat(view.describeAwaitedReplicas(List.of(5))).contains("stop it").endsWith("declare-lost 5");

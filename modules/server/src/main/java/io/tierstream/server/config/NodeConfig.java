@@ -1,6 +1,5 @@
 package io.tierstream.server.config;
 
-import java.util.stream.Stream;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.NodeInfo.Role;
@@ -19,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -191,7 +191,8 @@ public final class NodeConfig {
                     "setting %s: '%s' is not an address that other processes can reach", setting.name(), host);
         }
         if (host.matches("[^:]*:[0-9]*|.*[/\\s].*")) {
-            throw createRefusal("setting %s: '%s' must be a host name or an IP address, without a port", setting.name(), host);
+            throw createRefusal(
+                    "setting %s: '%s' must be a host name or an IP address, without a port", setting.name(), host);
         }
     }
 

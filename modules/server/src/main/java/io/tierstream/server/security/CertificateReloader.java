@@ -1,9 +1,9 @@
 package io.tierstream.server.security;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslHandler;
 import io.tierstream.protocol.model.Bytes;
@@ -123,7 +123,9 @@ public final class CertificateReloader implements AutoCloseable {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
                     "node.pem must match node.key, be signed by ca.pem and be valid for host=%s: %s"
-                            .formatted(host, errors.stream().map(Throwable::getMessage).toList()));
+                            .formatted(
+                                    host,
+                                    errors.stream().map(Throwable::getMessage).toList()));
         }
     }
 

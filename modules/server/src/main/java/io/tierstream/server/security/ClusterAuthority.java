@@ -78,7 +78,8 @@ public record ClusterAuthority(Path directory) {
      * of a host follow it after {@code +}.
      */
     public void generateFiles(List<String> hosts) throws IOException {
-        for (String host : hosts.stream().flatMap(names -> splitNames(names).stream()).toList()) {
+        for (String host :
+                hosts.stream().flatMap(names -> splitNames(names).stream()).toList()) {
             if (!isAddress(host) && !HOST_NAME.matcher(host).matches()) {
                 throw new TierstreamException(
                         ErrorCode.INVALID_ARGUMENT, "host='%s' is not a host name or an IP address".formatted(host));

@@ -1,11 +1,11 @@
 package io.tierstream.protocol.security;
 
-import io.tierstream.protocol.netty.Tls;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Token;
 import io.tierstream.protocol.model.TokenTable;
+import io.tierstream.protocol.netty.Tls;
 import java.util.List;
 import javax.net.ssl.SSLException;
 

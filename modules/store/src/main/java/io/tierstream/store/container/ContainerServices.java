@@ -1,6 +1,5 @@
 package io.tierstream.store.container;
 
-import io.tierstream.protocol.security.AuditLog;
 import io.tierstream.protocol.message.FenceMessage;
 import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
@@ -42,6 +41,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Connection;
+import io.tierstream.protocol.security.AuditLog;
 import io.tierstream.store.append.AppendService;
 import io.tierstream.store.append.CommitProbe;
 import io.tierstream.store.append.LoadMeter;
@@ -267,8 +267,11 @@ final class ContainerServices {
         for (long segmentId : getSegmentIds(request.body())) {
             Stream.ofNullable(context.state().findSegment(segmentId)).forEach(segments::add);
         }
-        return AuditLog.wrapReply(connection, request.body(), result -> context.state()
-                .runWithSegments(segments, () -> connection.send(new Response(request.requestId(), result))));
+        return AuditLog.wrapReply(
+                connection,
+                request.body(),
+                result -> context.state()
+                        .runWithSegments(segments, () -> connection.send(new Response(request.requestId(), result))));
     }
 
     /** Returns the segments that a request must find even if they have left memory. */
