@@ -116,7 +116,7 @@ final class SliceShredder {
         int length = values.getLength(rowIndex);
         int frameLength =
                 encoder.encodeValue(current.getTemplates(), Arrays.copyOf(value, length), frame, 0, MAX_VALUE_BYTES);
-        return frameLength >= 0 && decoder.decodeValue(current.getTemplates(), frame, frameLength, value, 0, length)
+        return frameLength >= 0 && decoder.decodeValue(current.getTemplates(), frame, 0, frameLength, value, 0, length)
                 ? decoder.getTrace()
                 : null;
     }

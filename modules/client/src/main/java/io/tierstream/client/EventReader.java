@@ -1,5 +1,6 @@
 package io.tierstream.client;
 
+import io.tierstream.client.reader.ListCursor;
 import java.time.Duration;
 import java.util.List;
 
@@ -20,6 +21,14 @@ public interface EventReader extends AutoCloseable {
      * and again by every later call.
      */
     List<Event> poll(Duration timeout);
+
+    /**
+     * Like {@link #poll}, for a caller that keeps few of the events. At the tail it allocates no array for an event, and decodes
+     * only the values that the caller asks for. All events of the cursor count as returned.
+     */
+    default EventCursor pollCursor(Duration timeout) {
+        return new ListCursor(List.of(poll(timeout)));
+    }
 
     /** Returns whether {@link #poll} has returned every event that the reader's options select. */
     boolean isEndOfStream();

@@ -1,5 +1,6 @@
 package io.tierstream.client;
 
+import io.tierstream.client.reader.ListCursor;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.StreamReader;
@@ -39,6 +40,9 @@ final class QueuedEventReader implements ResumableReader, StreamReader.Listener 
     /** Set before {@link #open} returns, and used on the loop. */
     private @Nullable StreamReader streamReader;
 
+    /** Whether the last poll was for a cursor. */
+    private volatile boolean cursorPolled;
+
     // Guarded by the lock.
     private final Deque<EventBatch> batches = new ArrayDeque<>();
     private boolean ended;
@@ -77,6 +81,24 @@ final class QueuedEventReader implements ResumableReader, StreamReader.Listener 
 
     @Override
     public List<Event> poll(Duration timeout) {
+        cursorPolled = false;
+        List<Event> events = new ArrayList<>();
+        pollLists(timeout).forEach(events::addAll);
+        return events;
+    }
+
+    @Override
+    public EventCursor pollCursor(Duration timeout) {
+        cursorPolled = true;
+        return new ListCursor(pollLists(timeout));
+    }
+
+    @Override
+    public boolean prefersEncodedEvents() {
+        return cursorPolled;
+    }
+
+    private List<List<Event>> pollLists(Duration timeout) {
         if (timeout.compareTo(Duration.ZERO) > 0) {
             loop.checkMayBlock();
         }
@@ -92,12 +114,7 @@ final class QueuedEventReader implements ResumableReader, StreamReader.Listener 
             }
             releaseActions.forEach(Runnable::run);
         });
-        if (polledBatches.size() == 1) {
-            return polledBatches.get(0).events();
-        }
-        List<Event> events = new ArrayList<>();
-        polledBatches.forEach(batch -> events.addAll(batch.events()));
-        return events;
+        return polledBatches.stream().map(EventBatch::events).toList();
     }
 
     /** Runs on the loop after the release of every polled batch. */

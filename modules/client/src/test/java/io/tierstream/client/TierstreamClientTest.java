@@ -327,6 +327,29 @@ class TierstreamClientTest {
     }
 
     @Test
+    void returnsEachEventOnceWhenCursorsAndListsAlternate() {
+        EventWriter writer = client.createWriter(STREAM);
+        ResumableReader reader = client.createReader(STREAM, ReaderOptions.DEFAULT.withFollow(true));
+        List<Event> events = new ArrayList<>();
+
+        for (int number = 0; number < 8; number++) {
+            assertThat(reader.pollCursor(Duration.ZERO).advance()).isFalse();
+            writer.append("a", new byte[] {(byte) number}).join();
+            if (number % 2 == 0) {
+                events.addAll(reader.poll(Duration.ofDays(1)));
+            } else {
+                EventCursor cursor = reader.pollCursor(Duration.ofDays(1));
+                while (cursor.advance()) {
+                    events.add(cursor.toEvent());
+                }
+            }
+        }
+
+        assertThat(events).extracting(event -> (int) event.value()[0]).containsExactly(0, 1, 2, 3, 4, 5, 6, 7);
+        assertThat(reader.getCut().getOffsets()).containsEntry(events.get(7).segmentId(), 8L);
+    }
+
+    @Test
     void keepsTheInterruptStatusOfAnInterruptedPoll() {
         EventReader reader = client.createReader(STREAM, ReaderOptions.DEFAULT.withFollow(true));
         Thread.currentThread().interrupt();

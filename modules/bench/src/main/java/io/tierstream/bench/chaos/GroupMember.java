@@ -1,5 +1,6 @@
 package io.tierstream.bench.chaos;
 
+import java.nio.ByteBuffer;
 import io.tierstream.bench.check.GroupChecker;
 import io.tierstream.bench.check.GroupChecker.MemberChecker;
 import io.tierstream.bench.check.HistoryChecker;
@@ -72,7 +73,7 @@ final class GroupMember implements Activity.Step {
 
     private void checkEvent(Event event, MemberChecker checker) {
         byte[] value = event.value();
-        EventStamp stamp = value == null ? null : stream.format().verifyValue(stream.seed(), value);
+        EventStamp stamp = value == null ? null : stream.format().verifyValue(stream.seed(), ByteBuffer.wrap(value));
         Enum<?> violation;
         if (stamp == null || !Arrays.equals(event.key(), stream.keySpace().getKeyBytes(stamp.keyIndex()))) {
             violation = HistoryChecker.Violation.CORRUPT;

@@ -2,7 +2,7 @@ package io.tierstream.bench.check;
 
 import io.tierstream.bench.Report;
 import io.tierstream.bench.payload.EventStamp;
-import io.tierstream.client.Event;
+import io.tierstream.client.EventCursor;
 import io.tierstream.client.EventReader;
 import java.time.Duration;
 import java.util.List;
@@ -92,14 +92,12 @@ public final class CheckedReader {
         long count = 0;
         try (reader) {
             while (!stopRequested && !reader.isEndOfStream()) {
-                List<Event> events = reader.poll(POLL_TIMEOUT);
-                for (Event event : events) {
-                    EventStamp stamp = checker.checkEvent(event.key(), event.value());
+                for (EventCursor cursor = reader.pollCursor(POLL_TIMEOUT); cursor.advance(); count++) {
+                    EventStamp stamp = checker.checkBuffers(cursor.getKey(), cursor.getValue());
                     if (stamp != null) {
                         observer.accept(stamp);
                     }
                 }
-                count += events.size();
                 receivedCount = count;
             }
         } catch (RuntimeException exception) {

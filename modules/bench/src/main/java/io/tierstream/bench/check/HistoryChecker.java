@@ -1,5 +1,7 @@
 package io.tierstream.bench.check;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.payload.EventStamp;
 import io.tierstream.bench.payload.PayloadFormat;
@@ -74,11 +76,14 @@ public final class HistoryChecker {
 
     /** Checks the next event, and returns its stamp unless it is corrupt. */
     public @Nullable EventStamp checkEvent(byte @Nullable [] key, byte @Nullable [] value) {
+        return checkBuffers(key == null ? null : ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value));
+    }
+
+    /** Does {@link #checkEvent} for the remaining bytes of heap buffers. */
+    public @Nullable EventStamp checkBuffers(@Nullable ByteBuffer key, @Nullable ByteBuffer value) {
         EventStamp stamp = value == null ? null : format.verifyValue(seed, value);
-        if (stamp == null
-                || Integer.compareUnsigned(stamp.keyIndex(), nextSequences.length) >= 0
-                || !Arrays.equals(key, keySpace.getKeyBytes(stamp.keyIndex()))) {
-            addViolations(Violation.CORRUPT, 1, "key=" + (key == null ? null : Bytes.wrap(key)));
+        if (stamp == null || key == null || !keySpace.isKey(stamp.keyIndex(), key)) {
+            addViolations(Violation.CORRUPT, 1, "key=" + (key == null ? null : StandardCharsets.UTF_8.decode(key)));
             return null;
         }
         int keyIndex = stamp.keyIndex();

@@ -1,5 +1,6 @@
 package io.tierstream.bench.payload;
 
+import io.tierstream.protocol.template.Words;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.lang.invoke.MethodHandles;
@@ -11,17 +12,12 @@ import java.util.Arrays;
 final class JsonBuffer {
     static final int DEFAULT_CAPACITY = 16 << 10;
 
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
-
     private final byte[] bytes;
 
     private int length;
 
     /** Constant text. */
     static final class Text {
-        private static final int CACHE_LINE_BYTES = 64;
-
         private final byte[] content;
 
         Text(byte[] content) {
@@ -35,15 +31,6 @@ final class JsonBuffer {
         void copyTo(byte[] output, int outputIndex) {
             System.arraycopy(content, 0, output, outputIndex, content.length);
         }
-
-        /** Reads a byte of each cache line, and returns their sum. */
-        int prefetchContent() {
-            int sum = content[content.length - 1];
-            for (int index = 0; index < content.length; index += CACHE_LINE_BYTES) {
-                sum += content[index];
-            }
-            return sum;
-        }
     }
 
     JsonBuffer() {
@@ -52,10 +39,6 @@ final class JsonBuffer {
 
     JsonBuffer(int capacity) {
         bytes = new byte[capacity];
-    }
-
-    Text copyText() {
-        return new Text(Arrays.copyOf(bytes, length));
     }
 
     byte[] getBytes() {
@@ -77,19 +60,26 @@ final class JsonBuffer {
         return this;
     }
 
+    JsonBuffer appendBytes(byte[] source, int index, int count) {
+        System.arraycopy(source, index, bytes, length, count);
+        length += count;
+        return this;
+    }
+
     JsonBuffer appendCharacter(char ascii) {
         bytes[length++] = (byte) ascii;
         return this;
     }
 
     JsonBuffer appendHex(int value) {
-        long digits = 0;
-        for (int shift = 0; shift < Integer.SIZE; shift += 4) {
-            digits = digits << Byte.SIZE | HEX_DIGITS[(value >>> shift) & 15];
-        }
-        WORDS.set(bytes, length, digits);
+        Words.setWord(bytes, length, formatHex(value));
         length += Long.BYTES;
         return this;
+    }
+
+    /** Returns the eight hexadecimal digits of {@code value}, as {@link Words#getWord} would read them. */
+    static long formatHex(int value) {
+        return Words.formatHex(Long.reverseBytes(Long.expand(value, Words.LOW_NIBBLES)));
     }
 
     /** Appends {@code value} divided by ten to the power of {@code fractionDigitCount}, with that many fraction digits. */

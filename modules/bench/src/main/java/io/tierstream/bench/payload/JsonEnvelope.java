@@ -1,5 +1,7 @@
 package io.tierstream.bench.payload;
 
+import java.nio.ByteBuffer;
+import io.tierstream.protocol.template.Words;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tierstream.bench.payload.JsonBuffer.Text;
@@ -44,7 +46,7 @@ final class JsonEnvelope implements Function<EventStamp, byte[]> {
         buffer.appendHex((int) (stamp.dueMicros() >>> Integer.SIZE)).appendHex((int) stamp.dueMicros());
         memberWriter.accept(buffer.appendCharacter('"').appendCharacter(','), stamp);
         buffer.appendText(CHECKSUM_TEXT);
-        buffer.appendHex(PayloadFormat.computeChecksum(seed, buffer.getBytes(), buffer.getLength()));
+        buffer.appendHex(PayloadFormat.computeChecksum(seed, buffer.getBytes(), 0, buffer.getLength()));
         int length = buffer.appendText(SUFFIX_TEXT).getLength();
         byte[] value = valuesByLength[length];
         if (value == null) {
@@ -55,31 +57,30 @@ final class JsonEnvelope implements Function<EventStamp, byte[]> {
         return value;
     }
 
-    /** Returns the stamp of a value, or null when any of its bytes is wrong. */
-    static @Nullable EventStamp verifyValue(long seed, byte[] value) {
-        int checksumIndex = value.length - SUFFIX.length - INT_DIGITS;
-        int stampIndex = STAMP_FIELD.length();
+    /** Does {@link PayloadFormat#verifyValue}. */
+    static @Nullable EventStamp verifyValue(long seed, ByteBuffer buffer) {
+        byte[] value = buffer.array();
+        int startIndex = buffer.arrayOffset() + buffer.position();
+        int endIndex = startIndex + buffer.remaining();
+        int checksumIndex = endIndex - SUFFIX.length - INT_DIGITS;
+        int stampIndex = startIndex + STAMP_FIELD.length();
         if (checksumIndex < stampIndex + STAMP_DIGITS
-                || !Arrays.equals(value, checksumIndex + INT_DIGITS, value.length, SUFFIX, 0, SUFFIX.length)) {
+                || !Arrays.equals(value, checksumIndex + INT_DIGITS, endIndex, SUFFIX, 0, SUFFIX.length)
+                || Words.getWord(value, checksumIndex)
+                        != JsonBuffer.formatHex(
+                                PayloadFormat.computeChecksum(seed, value, startIndex, checksumIndex - startIndex))) {
             return null;
         }
-        int checksum = PayloadFormat.computeChecksum(seed, value, checksumIndex);
-        for (int index = checksumIndex + INT_DIGITS - 1; index >= checksumIndex; index--, checksum >>>= 4) {
-            if (value[index] != HexFormat.of().toLowHexDigit(checksum)) {
-                return null;
-            }
-        }
         return new EventStamp(
-                (int) parseHex(value, stampIndex, INT_DIGITS),
-                (int) parseHex(value, stampIndex + INT_DIGITS, INT_DIGITS),
-                parseHex(value, stampIndex + 2 * INT_DIGITS, 2 * INT_DIGITS));
+                (int) parseHex(value, stampIndex),
+                (int) parseHex(value, stampIndex + INT_DIGITS),
+                parseHex(value, stampIndex + 2 * INT_DIGITS) << Integer.SIZE
+                        | parseHex(value, stampIndex + 3 * INT_DIGITS));
     }
 
-    private static long parseHex(byte[] value, int startIndex, int digitCount) {
-        long number = 0;
-        for (int index = startIndex; index < startIndex + digitCount; index++) {
-            number = number << 4 | HexFormat.fromHexDigit(value[index]);
-        }
-        return number;
+    /** Returns the number that has the eight digits at {@code index}. */
+    private static long parseHex(byte[] value, int index) {
+        long digits = Long.reverseBytes(Words.parseHex(Words.getWord(value, index)));
+        return Long.compress(digits, Words.LOW_NIBBLES);
     }
 }

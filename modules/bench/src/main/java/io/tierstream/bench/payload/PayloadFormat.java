@@ -29,12 +29,13 @@ public enum PayloadFormat {
         }
 
         @Override
-        public @Nullable EventStamp verifyValue(long seed, byte[] value) {
-            ByteBuffer buffer = ByteBuffer.wrap(value);
-            int checksumIndex = value.length - Integer.BYTES;
-            return value.length >= MIN_RANDOM_BYTES
-                            && buffer.getInt(checksumIndex) == computeChecksum(seed, value, checksumIndex)
-                    ? new EventStamp(buffer.getInt(0), buffer.getInt(4), buffer.getLong(8))
+        public @Nullable EventStamp verifyValue(long seed, ByteBuffer value) {
+            int index = value.position();
+            int length = value.remaining() - Integer.BYTES;
+            return value.remaining() >= MIN_RANDOM_BYTES
+                            && value.getInt(index + length)
+                                    == computeChecksum(seed, value.array(), value.arrayOffset() + index, length)
+                    ? new EventStamp(value.getInt(index), value.getInt(index + 4), value.getLong(index + 8))
                     : null;
         }
     },
@@ -60,7 +61,7 @@ public enum PayloadFormat {
         }
 
         @Override
-        public @Nullable EventStamp verifyValue(long seed, byte[] value) {
+        public @Nullable EventStamp verifyValue(long seed, ByteBuffer value) {
             EventStamp stamp = JsonEnvelope.verifyValue(seed, value);
             return stamp != null ? stamp : RANDOM.verifyValue(seed, value);
         }
@@ -95,8 +96,8 @@ public enum PayloadFormat {
         return this == TELEMETRY ? PreparedTelemetry.getInstance(seed, keys) : InputPrefetcher.NONE;
     }
 
-    /** Returns the stamp of a value, or null when any of its bytes is wrong. */
-    public @Nullable EventStamp verifyValue(long seed, byte[] value) {
+    /** Returns the stamp of the remaining bytes of a heap buffer, or null when any of them is wrong. */
+    public @Nullable EventStamp verifyValue(long seed, ByteBuffer value) {
         return JsonEnvelope.verifyValue(seed, value);
     }
 
@@ -105,13 +106,13 @@ public enum PayloadFormat {
         ByteBuffer buffer = ByteBuffer.wrap(value);
         buffer.putInt(0, stamp.keyIndex()).putInt(4, stamp.sequence()).putLong(8, stamp.dueMicros());
         int checksumIndex = value.length - Integer.BYTES;
-        buffer.putInt(checksumIndex, computeChecksum(seed, value, checksumIndex));
+        buffer.putInt(checksumIndex, computeChecksum(seed, value, 0, checksumIndex));
         return value;
     }
 
-    static int computeChecksum(long seed, byte[] value, int length) {
+    static int computeChecksum(long seed, byte[] value, int index, int length) {
         var checksum = new CRC32C();
-        checksum.update(value, 0, length);
+        checksum.update(value, index, length);
         return (int) checksum.getValue() ^ Long.hashCode(seed);
     }
 }

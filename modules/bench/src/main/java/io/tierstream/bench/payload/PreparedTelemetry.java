@@ -1,5 +1,7 @@
 package io.tierstream.bench.payload;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +21,8 @@ final class PreparedTelemetry implements InputPrefetcher {
 
     private final long seed;
     private final List<String> keys;
-    private final JsonBuffer.Text[] readings = new JsonBuffer.Text[READING_COUNT];
-    private final JsonBuffer.Text[] identities;
+    private final TextTable readings;
+    private final TextTable identities;
     private final int[] firstIndexes;
 
     private PreparedTelemetry(long seed, List<String> keys) {
@@ -28,15 +30,17 @@ final class PreparedTelemetry implements InputPrefetcher {
         this.keys = keys;
         var random = new SplittableRandom(seed);
         var buffer = new JsonBuffer();
-        for (int index = 0; index < READING_COUNT; ) {
+        List<byte[]> texts = new ArrayList<>();
+        while (texts.size() < READING_COUNT) {
             var truck = new Truck(random.split());
             for (int count = 0; count < READINGS_PER_TRACK; count++) {
                 truck.advanceState();
                 truck.appendReadings(buffer.clear());
-                readings[index++] = buffer.copyText();
+                texts.add(Arrays.copyOf(buffer.getBytes(), buffer.getLength()));
             }
         }
-        identities = keys.stream().map(key -> Truck.createIdentity(key, random)).toArray(JsonBuffer.Text[]::new);
+        readings = new TextTable(texts);
+        identities = new TextTable(keys.stream().map(key -> Truck.createIdentity(key, random)).toList());
         firstIndexes = random.ints(keys.size(), 0, READING_COUNT).toArray();
     }
 
@@ -50,16 +54,16 @@ final class PreparedTelemetry implements InputPrefetcher {
 
     /** Appends the members of a JSON object, without its braces. */
     void appendMembers(JsonBuffer output, int keyIndex, int sequence, long timeMillis) {
-        Truck.appendHead(output, identities[keyIndex], sequence, timeMillis).appendText(getReading(keyIndex, sequence));
+        identities.appendText(output, keyIndex);
+        readings.appendText(Truck.appendHead(output, sequence, timeMillis), getReadingIndex(keyIndex, sequence));
     }
 
     @Override
     public int prefetchInputs(int keyIndex, int sequence) {
-        return identities[keyIndex].prefetchContent()
-                + getReading(keyIndex, sequence).prefetchContent();
+        return identities.prefetchText(keyIndex) + readings.prefetchText(getReadingIndex(keyIndex, sequence));
     }
 
-    private JsonBuffer.Text getReading(int keyIndex, int sequence) {
-        return readings[(firstIndexes[keyIndex] + sequence) & (READING_COUNT - 1)];
+    private int getReadingIndex(int keyIndex, int sequence) {
+        return (firstIndexes[keyIndex] + sequence) & (READING_COUNT - 1);
     }
 }

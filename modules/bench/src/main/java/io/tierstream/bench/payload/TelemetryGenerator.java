@@ -24,7 +24,7 @@ public final class TelemetryGenerator {
         long nextSequence;
 
         TruckState(String key, SplittableRandom random) {
-            identity = Truck.createIdentity(key, random);
+            identity = new JsonBuffer.Text(Truck.createIdentity(key, random));
             truck = new Truck(random);
         }
     }
@@ -46,7 +46,7 @@ public final class TelemetryGenerator {
             trucks[truckIndex] = state;
         }
         state.truck.advanceState();
-        Truck.appendHead(buffer.clear().appendCharacter('{'), state.identity, state.nextSequence++, timeMillis);
+        Truck.appendHead(buffer.clear().appendCharacter('{').appendText(state.identity), state.nextSequence++, timeMillis);
         state.truck.appendReadings(buffer);
         return Arrays.copyOf(buffer.getBytes(), buffer.appendCharacter('}').getLength());
     }

@@ -89,17 +89,17 @@ final class Truck {
     }
 
     /** Returns the constant start of a truck's events. */
-    static Text createIdentity(String key, SplittableRandom random) {
+    static byte[] createIdentity(String key, SplittableRandom random) {
         String identity =
                 "\"truck\":\"" + new String(JsonStringEncoder.getInstance().quoteAsString(key))
                         + "\",\"trip\":\"" + HexFormat.of().toHexDigits(random.nextLong())
                         + "\",\"firmware\":\"7." + random.nextInt(3) + "." + random.nextInt(12) + "\",\"sequence\":";
-        return new Text(identity.getBytes(UTF_8));
+        return identity.getBytes(UTF_8);
     }
 
-    /** Appends the members that precede the readings. */
-    static JsonBuffer appendHead(JsonBuffer output, Text identity, long sequence, long timeMillis) {
-        return output.appendText(identity)
+    /** Appends what follows the identity and precedes the readings. */
+    static JsonBuffer appendHead(JsonBuffer output, long sequence, long timeMillis) {
+        return output
                 .appendDecimal(sequence, 0)
                 .appendText(TIME)
                 .appendDecimal(timeMillis, 0);

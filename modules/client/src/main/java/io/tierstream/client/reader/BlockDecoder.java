@@ -1,5 +1,6 @@
 package io.tierstream.client.reader;
 
+import io.tierstream.protocol.model.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.client.Event;
 import io.tierstream.client.ReaderOptions;
@@ -20,7 +21,7 @@ public final class BlockDecoder {
      * @throws TierstreamException when a block is malformed
      */
     public static List<Event> decodeEvents(ByteBuf blocks) {
-        var decoded = new DecodedBlocks(blocks.retain(), false, Map.of(), ALL_EVENTS);
+        var decoded = new DecodedBlocks(blocks.retain(), false, new Bytes[0], ALL_EVENTS, false);
         TierstreamException failure = decoded.getFailure();
         if (failure != null) {
             throw failure;

@@ -159,12 +159,14 @@ final class CutTracker {
     private static long[] findRunEnds(List<Event> events) {
         var runEnds = new long[2 * events.size()];
         int length = 0;
-        for (Event event : events) {
-            if (length == 0 || runEnds[length - 2] != event.segmentId()) {
-                runEnds[length] = event.segmentId();
+        EncodedEvents encoded = events instanceof EncodedEvents list ? list : null;
+        for (int index = 0; index < events.size(); index++) {
+            long segmentId = encoded == null ? events.get(index).segmentId() : encoded.getSegmentId(index);
+            if (length == 0 || runEnds[length - 2] != segmentId) {
+                runEnds[length] = segmentId;
                 length += 2;
             }
-            runEnds[length - 1] = event.offset() + 1;
+            runEnds[length - 1] = 1 + (encoded == null ? events.get(index).offset() : encoded.getOffset(index));
         }
         return length == runEnds.length ? runEnds : Arrays.copyOf(runEnds, length);
     }

@@ -1,5 +1,8 @@
 package io.tierstream.client.reader;
 
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import io.tierstream.protocol.codec.PackedValue;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.CompressedPayload;
 import io.tierstream.protocol.model.Bytes;
@@ -24,13 +27,16 @@ final class DecodeQueue {
     /** Limits one step of the loop to about a millisecond. */
     static final int MAX_INLINE_BYTES = 1 << 20;
 
+    private static final Bytes[] NO_DICTIONARIES = {};
+
     private final EventLoop loop;
     private final Executor workers;
     private final EventFilter filter;
+    private final BooleanSupplier isDeferred;
     private final Deque<Input> inputs = new ArrayDeque<>(1);
 
     /** Replaced on each change, since workers read it. */
-    private Map<Integer, Bytes> dictionariesBySlot = Map.of();
+    private @Nullable Bytes[] dictionariesBySlot = NO_DICTIONARIES;
 
     private static final class Input {
         /** Null while the input is being decoded. */
@@ -38,7 +44,9 @@ final class DecodeQueue {
         Runnable handler;
     }
 
-    DecodeQueue(EventLoop loop, Executor workers, EventFilter filter) {
+    /** {@code isDeferred} returns whether the next push may stay {@link EncodedEvents}. */
+    DecodeQueue(EventLoop loop, Executor workers, EventFilter filter, BooleanSupplier isDeferred) {
+        this.isDeferred = isDeferred;
         this.loop = loop;
         this.workers = workers;
         this.filter = filter;
@@ -46,23 +54,25 @@ final class DecodeQueue {
 
     /** Sets a dictionary for the blocks that are added from now on. */
     void defineDictionary(int slot, Bytes dictionary) {
-        Map<Integer, Bytes> changed = new HashMap<>(dictionariesBySlot);
-        changed.put(slot, dictionary);
-        dictionariesBySlot = changed;
+        dictionariesBySlot = Arrays.copyOf(dictionariesBySlot, PackedValue.SLOT_COUNT);
+        if (slot >= 0 && slot < PackedValue.SLOT_COUNT) { // A value that names another slot fails the reader.
+            dictionariesBySlot[slot] = dictionary;
+        }
     }
 
     /** Takes ownership of {@code blocks}, and passes them to {@code consumer} after all earlier input. */
     void addBlocks(ByteBuf blocks, boolean compressed, Consumer<DecodedBlocks> consumer) {
-        Map<Integer, Bytes> dictionaries = dictionariesBySlot;
-        if (isDecodedInline(blocks.readableBytes(), compressed || !dictionaries.isEmpty())) {
-            var decoded = new DecodedBlocks(blocks, compressed, dictionaries, filter);
+        @Nullable Bytes[] dictionaries = dictionariesBySlot;
+        boolean deferred = isDeferred.getAsBoolean();
+        if ((deferred && !compressed) || isDecodedInline(blocks.readableBytes(), compressed || dictionaries.length > 0)) {
+            var decoded = new DecodedBlocks(blocks, compressed, dictionaries, filter, deferred);
             addTask(() -> consumer.accept(decoded));
             return;
         }
         var input = new Input();
         inputs.add(input);
         var decoding = CompletableFuture.supplyAsync(
-                () -> new DecodedBlocks(blocks, compressed, dictionaries, filter), workers);
+                () -> new DecodedBlocks(blocks, compressed, dictionaries, filter, deferred), workers);
         var unused = decoding.whenComplete((decoded, error) -> loop.execute(() -> {
             input.handler = () -> consumer.accept(decoding.join()); // A defect of the worker is thrown on the loop.
             runReadyHandlers();
@@ -79,7 +89,7 @@ final class DecodeQueue {
 
     /** Forgets the input that has not been handled, and the dictionaries. */
     void clear() {
-        dictionariesBySlot = Map.of();
+        dictionariesBySlot = NO_DICTIONARIES;
         inputs.clear();
     }
 

@@ -1,5 +1,6 @@
 package io.tierstream.client.reader;
 
+import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -20,13 +21,17 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The events of pushed {@link EventBlock}s that match a filter, copied to the heap so that no network buffer outlives its
- * message. Decoding needs no cursor, so it may run on any thread.
+ * The events of pushed {@link EventBlock}s that match a filter, on the heap, so that no network buffer outlives its message. Decoding
+ * needs no cursor, so it may run on any thread.
  */
 final class DecodedBlocks {
     private final List<Block> blocks = new ArrayList<>();
-    private final List<Event> events = new ArrayList<>();
-    private final Map<Integer, Bytes> dictionariesBySlot;
+
+    /** The same events as {@link #encoded}, or null if they stay encoded. */
+    private final @Nullable List<Event> decoded;
+
+    private EncodedEvents encoded = new EncodedEvents(Unpooled.EMPTY_BUFFER, new Bytes[0]);
+    private int selectedCount;
     private int payloadBytes;
     private long byteCount;
     private @Nullable TierstreamException failure;
@@ -40,23 +45,36 @@ final class DecodedBlocks {
             int firstEventIndex,
             int endEventIndex) {}
 
-    /** Decodes the blocks up to the first malformed one, and releases {@code payload}. */
-    DecodedBlocks(ByteBuf payload, boolean compressed, Map<Integer, Bytes> dictionariesBySlot, EventFilter filter) {
-        this.dictionariesBySlot = dictionariesBySlot;
+    /**
+     * Decodes the blocks up to the first malformed one, and releases {@code payload}.
+     *
+     * @param deferred whether to locate the events only, and leave them as {@link EncodedEvents}
+     */
+    DecodedBlocks(
+            ByteBuf payload,
+            boolean compressed,
+            @Nullable Bytes[] dictionariesBySlot,
+            EventFilter filter,
+            boolean deferred) {
+        decoded = deferred ? null : new ArrayList<>();
         ByteBuf buffer = Unpooled.EMPTY_BUFFER;
-        try (PackedValue.Decompressor decompressor = PackedValue.openDecompressor()) {
+        try {
             buffer = compressed ? CompressedPayload.decompressBytes(payload) : payload.retain();
             payloadBytes = buffer.readableBytes();
-            ByteBuf view = FlatBuffer.borrowView(buffer);
-            int index = view.readerIndex();
-            while (index < view.writerIndex()) {
-                index += decodeBlock(view, index, filter, decompressor);
+            ByteBuf view = FlatBuffer.borrowView(buffer.readerIndex() == 0 ? buffer : buffer.slice());
+            encoded = new EncodedEvents(view, dictionariesBySlot);
+            for (int index = 0; index < view.writerIndex(); ) {
+                index += decodeBlock(view, index, filter);
             }
         } catch (TierstreamException exception) {
             failure = exception;
         } catch (IndexOutOfBoundsException | IllegalArgumentException exception) {
             failure = new TierstreamException(ErrorCode.DATA_CORRUPT, "an event block is malformed", exception);
         } finally {
+            if (deferred && !encoded.isEmpty()) {
+                encoded.copyRecords();
+                byteCount = Math.max(byteCount, encoded.getArray().length);
+            }
             buffer.release();
             payload.release();
         }
@@ -64,7 +82,16 @@ final class DecodedBlocks {
 
     /** Returns the matching events of all blocks. */
     List<Event> getEvents() {
-        return events;
+        return decoded == null ? encoded : decoded;
+    }
+
+    /** Drops the events that {@link #selectEvents} has not selected, and returns the others. */
+    List<Event> finishSelection() {
+        encoded.truncateEvents(selectedCount);
+        if (decoded != null) {
+            decoded.subList(selectedCount, decoded.size()).clear();
+        }
+        return getEvents();
     }
 
     List<Block> getBlocks() {
@@ -88,27 +115,32 @@ final class DecodedBlocks {
     }
 
     /**
-     * Adds the events of {@code block} from the cursor's position on to {@code output}, and advances the cursor.
+     * Selects the events of {@code block} from the cursor's position on, and advances the cursor. Blocks must be in order.
      *
      * @throws TierstreamException if the block leaves a gap, or has expired
      */
-    void selectEvents(Block block, SegmentCursor cursor, List<Event> output) {
+    void selectEvents(Block block, SegmentCursor cursor) {
         long startOffset = cursor.getOffset();
         cursor.skipEarlierEvents(block.firstOffset, block.appendTimeMicros);
         cursor.advance(block.firstOffset, block.endOffset, block.appendTimeMicros);
         long endOffset = cursor.getEndOffset();
-        boolean whole = startOffset <= block.firstOffset && block.endOffset <= endOffset;
         for (int index = block.firstEventIndex; index < block.endEventIndex; index++) {
-            Event event = events.get(index);
-            if (whole || (event.offset() >= startOffset && event.offset() < endOffset)) {
+            long offset = encoded.getOffset(index);
+            if (offset >= startOffset && offset < endOffset) {
                 cursor.checkRetained(block.appendTimeMicros);
-                output.add(event);
+                if (index > selectedCount) {
+                    encoded.moveEvent(index, selectedCount);
+                    if (decoded != null) {
+                        decoded.set(selectedCount, decoded.get(index));
+                    }
+                }
+                selectedCount++;
             }
         }
     }
 
     /** Returns the length of the block. */
-    private int decodeBlock(ByteBuf buffer, int blockIndex, EventFilter filter, PackedValue.Decompressor decompressor) {
+    private int decodeBlock(ByteBuf buffer, int blockIndex, EventFilter filter) {
         int remainingBytes = buffer.writerIndex() - blockIndex;
         int length = remainingBytes < EventBlock.HEADER_BYTES ? 0 : EventBlock.getLength(buffer, blockIndex);
         if (length < EventBlock.HEADER_BYTES || length > remainingBytes) {
@@ -121,62 +153,40 @@ final class DecodedBlocks {
         long firstOffset = EventBlock.getFirstOffset(buffer, blockIndex);
         long endOffset = firstOffset + EventBlock.getEventCount(buffer, blockIndex);
         long appendTimeMicros = EventBlock.getAppendTimeMicros(buffer, blockIndex);
-        int firstEventIndex = events.size();
+        int firstEventIndex = encoded.size();
         int index = EventBlock.getRecordsIndex(blockIndex);
         if (filter.getTimes().contains(appendTimeMicros)) {
             for (long offset = firstOffset; offset < endOffset; offset++) {
-                index += decodeRecord(buffer, index, filter, decompressor, appendTimeMicros, segmentId, offset);
+                index += decodeRecord(buffer, index, filter, appendTimeMicros, segmentId, offset);
             }
         } else {
             payloadBytes += PackedRecords.computeGrowth(buffer, index, blockIndex + length);
         }
-        blocks.add(new Block(segmentId, firstOffset, endOffset, appendTimeMicros, firstEventIndex, events.size()));
+        blocks.add(new Block(segmentId, firstOffset, endOffset, appendTimeMicros, firstEventIndex, encoded.size()));
         return length;
-    }
-
-    private Bytes getDictionary(int slot) {
-        Bytes dictionary = dictionariesBySlot.get(slot);
-        if (dictionary == null) {
-            throw new TierstreamException(ErrorCode.DATA_CORRUPT, "a packed value names the undefined slot=" + slot);
-        }
-        return dictionary;
     }
 
     /** Returns the length of the record. */
     private int decodeRecord(
-            ByteBuf buffer,
-            int index,
-            EventFilter filter,
-            PackedValue.Decompressor decompressor,
-            long appendTimeMicros,
-            long segmentId,
-            long offset) {
+            ByteBuf buffer, int index, EventFilter filter, long appendTimeMicros, long segmentId, long offset) {
         int recordLength = EventRecord.getLength(buffer, index);
         int valueIndex = EventRecord.getValueIndex(buffer, index);
         int valueLength = index + recordLength - valueIndex;
-        boolean packed = EventRecord.isValuePacked(buffer, index);
-        int growth = packed ? PackedValue.getPlainLength(buffer, valueIndex) - valueLength : 0;
+        Objects.checkFromIndexSize(valueIndex, valueLength, buffer.writerIndex());
+        int growth = 0;
+        if (EventRecord.isValuePacked(buffer, index)) {
+            growth = PackedValue.getPlainLength(buffer, valueIndex) - valueLength;
+            encoded.getDictionary(PackedValue.getSlot(buffer, valueIndex));
+        }
         payloadBytes += growth;
-        byte[] key = EventRecord.isKeyNull(buffer, index)
-                ? null
-                : ByteBufUtil.getBytes(buffer, EventRecord.getKeyIndex(index), EventRecord.getKeyLength(buffer, index));
-        long eventTimeMicros = EventRecord.getEventTimeMicros(buffer, index);
-        if (filter.matchesKey(key) && filter.matchesEventTime(eventTimeMicros)) {
-            int headersLength = EventRecord.getHeadersLength(buffer, index);
-            byte[] value = null;
-            if (packed) {
-                value = decompressor.copyValue(
-                        getDictionary(PackedValue.getSlot(buffer, valueIndex)), buffer, valueIndex);
-            } else if (!EventRecord.isValueNull(buffer, index)) {
-                value = ByteBufUtil.getBytes(buffer, valueIndex, valueLength);
+        if (filter.matchesRecord(buffer, index)) {
+            encoded.addEvent(segmentId, offset, appendTimeMicros, index);
+            byteCount += recordLength + growth + EventBatch.EVENT_OVERHEAD_BYTES;
+            if (decoded != null) {
+                Event event = encoded.get(decoded.size());
+                decoded.add(event);
+                byteCount += HeaderLists.estimateBytes(event.headers()) - EventRecord.getHeadersLength(buffer, index);
             }
-            List<Header> headers = HeaderLists.decodeHeaders(buffer, valueIndex - headersLength, headersLength);
-            events.add(new Event(key, value, headers, eventTimeMicros, appendTimeMicros, segmentId, offset));
-            byteCount += recordLength
-                    + growth
-                    - headersLength
-                    + HeaderLists.estimateBytes(headers)
-                    + EventBatch.EVENT_OVERHEAD_BYTES;
         }
         return recordLength;
     }

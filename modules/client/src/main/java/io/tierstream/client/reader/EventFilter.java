@@ -1,5 +1,7 @@
 package io.tierstream.client.reader;
 
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.Fields;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.TimeBounds;
@@ -101,13 +103,29 @@ public final class EventFilter {
         return eventTimes == null || EventTimeRanges.mayOverlap(slice.eventTimes(), eventTimes);
     }
 
+    /** Tests the key and the event time of the {@link EventRecord} at {@code index}. */
+    boolean matchesRecord(ByteBuf buffer, int index) {
+        if (!matchesKeyLength(EventRecord.getKeyLength(buffer, index))) {
+            return false;
+        }
+        for (int offset = 0; offset < keyPrefix.length; offset++) {
+            if (Fields.getByte(buffer, EventRecord.getKeyIndex(index) + offset) != keyPrefix[offset]) {
+                return false;
+            }
+        }
+        return eventTimes == null || eventTimes.contains(EventRecord.getEventTimeMicros(buffer, index));
+    }
+
     /** Tests {@code key}, which counts as empty when it is null. */
     boolean matchesKey(byte @Nullable [] key) {
         int length = keyPrefix.length;
         if (key == null) {
             return length == 0;
         }
-        return (exactKey ? key.length == length : key.length >= length)
-                && Arrays.equals(key, 0, length, keyPrefix, 0, length);
+        return matchesKeyLength(key.length) && Arrays.equals(key, 0, length, keyPrefix, 0, length);
+    }
+
+    private boolean matchesKeyLength(int length) {
+        return exactKey ? length == keyPrefix.length : length >= keyPrefix.length;
     }
 }

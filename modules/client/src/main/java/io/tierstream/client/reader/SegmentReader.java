@@ -46,6 +46,11 @@ public final class SegmentReader {
     public interface Listener {
         void onEvents(EventBatch batch);
 
+        /** Returns whether pushed events should stay encoded for a {@link ListCursor}. Each access to their list then decodes one. */
+        default boolean prefersEncodedEvents() {
+            return false;
+        }
+
         /**
          * Every selected event of {@code segment} has been passed to {@link #onEvents}.
          *
@@ -341,6 +346,10 @@ public final class SegmentReader {
     private TailChannel getChannel(SegmentInfo segment) {
         return channels.computeIfAbsent(
                 segment.containerId(),
-                id -> new TailChannel(cluster, id, this, new DecodeQueue(cluster.getLoop(), workers, filter)));
+                id -> new TailChannel(cluster, id, this, new DecodeQueue(cluster.getLoop(), workers, filter, this::isDecodingDeferred)));
+    }
+
+    private boolean isDecodingDeferred() {
+        return pacer == null && listener.prefersEncodedEvents();
     }
 }

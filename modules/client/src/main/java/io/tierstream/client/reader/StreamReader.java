@@ -55,6 +55,11 @@ public final class StreamReader {
     public interface Listener {
         void onEvents(EventBatch batch);
 
+        /** See {@link SegmentReader.Listener#prefersEncodedEvents}. */
+        default boolean prefersEncodedEvents() {
+            return false;
+        }
+
         /** Every selected event has been passed to {@link #onEvents}. */
         void onEnd();
 
@@ -237,6 +242,11 @@ public final class StreamReader {
         @Override
         public void onEvents(EventBatch batch) {
             listener.onEvents(cutTracker.trackBatch(batch));
+        }
+
+        @Override
+        public boolean prefersEncodedEvents() {
+            return listener.prefersEncodedEvents();
         }
 
         @Override

@@ -184,11 +184,10 @@ final class TailChannel implements OwnerConnection.Listener {
     private void handleBlocks(DecodedBlocks decoded) {
         creditBytes -= decoded.getPayloadBytes();
         neededBytes = 0;
-        List<Event> events = new ArrayList<>(decoded.getBlocks().size());
         List<SegmentCursor> endedCursors = new ArrayList<>();
         TierstreamException failure = decoded.getFailure();
         try {
-            selectEvents(decoded, events, endedCursors);
+            selectEvents(decoded, endedCursors);
         } catch (TierstreamException exception) {
             failure = exception;
         }
@@ -202,7 +201,7 @@ final class TailChannel implements OwnerConnection.Listener {
         // The listener counts the events once it has them, which for paced ones is later.
         long pacedBytes = reader.isPaced() ? takeReservation() : 0;
         long unpacedBytes = takeReservation();
-        reader.deliverEvents(events, byteCount, () -> {
+        reader.deliverEvents(decoded.finishSelection(), byteCount, () -> {
             queuedBytes -= byteCount;
             catchUpQueuedBytes -= catchUpBytes;
             lastPushReleased |= pushNumber == pushCount;
@@ -218,11 +217,11 @@ final class TailChannel implements OwnerConnection.Listener {
         }
     }
 
-    private void selectEvents(DecodedBlocks decoded, List<Event> events, List<SegmentCursor> endedCursors) {
+    private void selectEvents(DecodedBlocks decoded, List<SegmentCursor> endedCursors) {
         for (DecodedBlocks.Block block : decoded.getBlocks()) {
             SegmentCursor cursor = cursors.get(block.segmentId());
             if (cursor != null) {
-                decoded.selectEvents(block, cursor, events);
+                decoded.selectEvents(block, cursor);
                 if (cursor.isAtEnd()) {
                     unsubscribe(cursor);
                     endedCursors.add(cursor);

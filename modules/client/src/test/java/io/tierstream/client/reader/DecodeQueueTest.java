@@ -22,7 +22,7 @@ class DecodeQueueTest {
     private final NettyRuntime runtime = new NettyRuntime(handled::add);
     private final EventLoop loop = runtime.createLoop("test");
     private final DecodeQueue queue =
-            new DecodeQueue(loop, workerTasks::add, new EventFilter(ReaderOptions.DEFAULT, Routing.ORDERED));
+            new DecodeQueue(loop, workerTasks::add, new EventFilter(ReaderOptions.DEFAULT, Routing.ORDERED), () -> false);
 
     @AfterEach
     void closeRuntime() {

@@ -195,10 +195,11 @@ class TemplatesTest {
 
     /** Returns null if the decoder refuses the frame. Both arrays have exactly the required padding. */
     private byte[] decodeFrame(TemplateDecoder decoder, Templates templates, byte[] frame, int plainLength) {
-        byte[] input = Arrays.copyOf(frame, frame.length + TemplateDecoder.PADDING_BYTES);
-        Arrays.fill(input, frame.length, input.length, (byte) (decoder == this.decoder ? 0 : -1));
+        byte[] input = new byte[2 + frame.length + TemplateDecoder.PADDING_BYTES];
+        Arrays.fill(input, (byte) (decoder == this.decoder ? 0 : -1));
+        System.arraycopy(frame, 0, input, 2, frame.length);
         byte[] output = new byte[5 + plainLength + TemplateDecoder.PADDING_BYTES];
-        return decoder.decodeValue(templates, input, frame.length, output, 5, plainLength)
+        return decoder.decodeValue(templates, input, 2, frame.length, output, 5, plainLength)
                 ? Arrays.copyOfRange(output, 5, 5 + plainLength)
                 : null;
     }

@@ -103,7 +103,7 @@ public final class PackedValue {
 
     /** Decompresses values that have passed {@link #validate}, until it is closed. Not thread-safe. */
     public static final class Decompressor implements AutoCloseable {
-        private final byte[] frame = new byte[MAX_FRAME_BYTES + TemplateDecoder.PADDING_BYTES];
+        private final byte[] packedValue = new byte[HEADER_BYTES + MAX_FRAME_BYTES + TemplateDecoder.PADDING_BYTES];
         private final byte[] plainValue = new byte[MAX_PLAIN_BYTES + OUTPUT_PADDING_BYTES];
         private final TemplateDecoder decoder = new TemplateDecoder(MAX_FRAME_BYTES);
         private final DictionaryCache<Optional<Templates>> templatesCache = createTemplatesCache();
@@ -129,20 +129,27 @@ public final class PackedValue {
          * within the array, and may be overwritten.
          */
         public int decodeValue(Bytes dictionary, ByteBuf buffer, int index, byte[] output, int outputIndex) {
-            int plainLength = getPlainLength(buffer, index);
-            int frameLength = getFrameLength(buffer, index);
-            buffer.getBytes(index + HEADER_BYTES, frame, 0, frameLength);
+            buffer.getBytes(index, packedValue, 0, HEADER_BYTES + getFrameLength(buffer, index));
+            return decodeValue(dictionary, packedValue, 0, output, outputIndex);
+        }
+
+        /** The same for a value in an array, which has as much padding. */
+        public int decodeValue(Bytes dictionary, byte[] input, int index, byte[] output, int outputIndex) {
+            int plainLength = getPlainLength(input, index);
+            int frameIndex = index + HEADER_BYTES;
+            int frameLength = getShort(input, index + 3) & ~TEMPLATE_FLAG;
             decoder.getTrace().clear();
             boolean decoded;
-            if (isTemplateFrame(buffer, index)) {
+            if (frameLength != getShort(input, index + 3)) {
                 Optional<Templates> templates = templatesCache.getContext(dictionary);
                 decoded = templates.isPresent()
-                        && decoder.decodeValue(templates.get(), frame, frameLength, output, outputIndex, plainLength);
+                        && decoder.decodeValue(
+                                templates.get(), input, frameIndex, frameLength, output, outputIndex, plainLength);
             } else {
-                decoded = decompressFrame(dictionary, frameLength, output, outputIndex, plainLength);
+                decoded = decompressFrame(dictionary, input, frameIndex, frameLength, output, outputIndex, plainLength);
             }
             if (!decoded) {
-                System.arraycopy(frame, 0, output, outputIndex, frameLength);
+                System.arraycopy(input, frameIndex, output, outputIndex, frameLength);
                 Arrays.fill(output, outputIndex + frameLength, outputIndex + plainLength, (byte) 0);
             }
             return plainLength;
@@ -160,11 +167,11 @@ public final class PackedValue {
 
         /** The capacity is the same for every caller, so that a malformed frame has the same result for each. */
         private boolean decompressFrame(
-                Bytes dictionary, int frameLength, byte[] output, int outputIndex, int plainLength) {
+                Bytes dictionary, byte[] input, int frameIndex, int frameLength, byte[] output, int outputIndex, int plainLength) {
             int capacity = plainLength + OUTPUT_PADDING_BYTES;
             try {
                 return contexts.getContext(dictionary)
-                                .decompressByteArray(output, outputIndex, capacity, frame, 0, frameLength)
+                                .decompressByteArray(output, outputIndex, capacity, input, frameIndex, frameLength)
                         == plainLength;
             } catch (ZstdException exception) {
                 return false;
@@ -218,12 +225,24 @@ public final class PackedValue {
         return Fields.getUnsignedByte(buffer, index);
     }
 
+    public static int getSlot(byte[] array, int index) {
+        return array[index] & 0xff;
+    }
+
     public static void setSlot(ByteBuf buffer, int index, int slot) {
         buffer.setByte(index, slot);
     }
 
     public static int getPlainLength(ByteBuf buffer, int index) {
         return Fields.getUnsignedShort(buffer, index + 1);
+    }
+
+    public static int getPlainLength(byte[] array, int index) {
+        return getShort(array, index + 1);
+    }
+
+    private static int getShort(byte[] array, int index) {
+        return (array[index] & 0xff) << Byte.SIZE | (array[index + 1] & 0xff);
     }
 
     private static int getFrameLength(ByteBuf buffer, int index) {

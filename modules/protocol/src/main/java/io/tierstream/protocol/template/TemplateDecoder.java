@@ -33,21 +33,21 @@ public final class TemplateDecoder {
     }
 
     /**
-     * Decodes the first {@code length} bytes of {@code input} into {@code output}, and may overwrite the padding. The result
+     * Decodes the {@code length} bytes at {@code inputIndex} into {@code output}, and may overwrite the padding. The result
      * depends on nothing but the arguments.
      *
      * @return whether they are the encoding of exactly {@code plainLength} bytes
      */
     public boolean decodeValue(
-            Templates templates, byte[] input, int length, byte[] output, int outputIndex, int plainLength) {
+            Templates templates, byte[] input, int inputIndex, int length, byte[] output, int outputIndex, int plainLength) {
         trace.clear();
-        boolean shortText = input[0] >= 0;
-        textIndex = shortText ? 1 : 2;
-        textEndIndex = textIndex + (shortText ? input[0] : (input[0] & 0x7f) << Byte.SIZE | (input[1] & 0xff));
-        if (textEndIndex > length) {
+        int first = input[inputIndex];
+        textIndex = inputIndex + (first >= 0 ? 1 : 2);
+        textEndIndex = textIndex + (first >= 0 ? first : (first & 0x7f) << Byte.SIZE | (input[inputIndex + 1] & 0xff));
+        if (textEndIndex > inputIndex + length) {
             return false;
         }
-        expandSymbols(input, textEndIndex, length - textEndIndex);
+        expandSymbols(input, textEndIndex, inputIndex + length - textEndIndex);
         return followPath(templates, input, output, outputIndex, outputIndex + plainLength);
     }
 

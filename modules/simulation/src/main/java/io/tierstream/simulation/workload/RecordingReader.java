@@ -88,6 +88,12 @@ final class RecordingReader implements StreamReader.Listener {
         });
     }
 
+    /** Both forms occur, and follow each other in one reader. */
+    @Override
+    public boolean prefersEncodedEvents() {
+        return unreleasedBatchCount % 2 == 0;
+    }
+
     @Override
     public void onEnd() {
         operation.recordEnd();
