@@ -1,6 +1,5 @@
 package io.tierstream.bench.chaos;
 
-import java.nio.ByteBuffer;
 import io.tierstream.bench.check.GroupChecker;
 import io.tierstream.bench.check.GroupChecker.MemberChecker;
 import io.tierstream.bench.check.HistoryChecker;
@@ -11,6 +10,7 @@ import io.tierstream.client.GroupReader;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

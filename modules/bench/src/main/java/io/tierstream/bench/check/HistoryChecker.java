@@ -1,13 +1,11 @@
 package io.tierstream.bench.check;
 
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import io.tierstream.bench.KeySpace;
 import io.tierstream.bench.payload.EventStamp;
 import io.tierstream.bench.payload.PayloadFormat;
-import io.tierstream.protocol.model.Bytes;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumMap;

@@ -1,12 +1,8 @@
 package io.tierstream.bench.payload;
 
-import io.tierstream.protocol.template.Words;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-import java.util.Arrays;
+import io.tierstream.protocol.template.Words;
 
 /** The text of one event, written without allocation. Not thread-safe. */
 final class JsonBuffer {

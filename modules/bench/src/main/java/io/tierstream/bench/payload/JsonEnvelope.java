@@ -1,12 +1,11 @@
 package io.tierstream.bench.payload;
 
-import java.nio.ByteBuffer;
-import io.tierstream.protocol.template.Words;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tierstream.bench.payload.JsonBuffer.Text;
+import io.tierstream.protocol.template.Words;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -40,7 +40,8 @@ final class PreparedTelemetry implements InputPrefetcher {
             }
         }
         readings = new TextTable(texts);
-        identities = new TextTable(keys.stream().map(key -> Truck.createIdentity(key, random)).toList());
+        identities = new TextTable(
+                keys.stream().map(key -> Truck.createIdentity(key, random)).toList());
         firstIndexes = random.ints(keys.size(), 0, READING_COUNT).toArray();
     }
 

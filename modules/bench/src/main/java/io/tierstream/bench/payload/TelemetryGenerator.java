@@ -46,7 +46,8 @@ public final class TelemetryGenerator {
             trucks[truckIndex] = state;
         }
         state.truck.advanceState();
-        Truck.appendHead(buffer.clear().appendCharacter('{').appendText(state.identity), state.nextSequence++, timeMillis);
+        Truck.appendHead(
+                buffer.clear().appendCharacter('{').appendText(state.identity), state.nextSequence++, timeMillis);
         state.truck.appendReadings(buffer);
         return Arrays.copyOf(buffer.getBytes(), buffer.appendCharacter('}').getLength());
     }

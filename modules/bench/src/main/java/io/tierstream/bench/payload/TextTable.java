@@ -12,8 +12,8 @@ final class TextTable {
     private final byte[] rows;
 
     TextTable(List<byte[]> texts) {
-        stride = Short.BYTES
-                + texts.stream().mapToInt(text -> text.length).max().orElse(0);
+        stride =
+                Short.BYTES + texts.stream().mapToInt(text -> text.length).max().orElse(0);
         rows = new byte[Math.multiplyExact(stride, texts.size())];
         for (int rowIndex = 0; rowIndex < texts.size(); rowIndex++) {
             byte[] text = texts.get(rowIndex);

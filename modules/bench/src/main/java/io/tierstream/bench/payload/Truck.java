@@ -99,10 +99,7 @@ final class Truck {
 
     /** Appends what follows the identity and precedes the readings. */
     static JsonBuffer appendHead(JsonBuffer output, long sequence, long timeMillis) {
-        return output
-                .appendDecimal(sequence, 0)
-                .appendText(TIME)
-                .appendDecimal(timeMillis, 0);
+        return output.appendDecimal(sequence, 0).appendText(TIME).appendDecimal(timeMillis, 0);
     }
 
     void advanceState() {

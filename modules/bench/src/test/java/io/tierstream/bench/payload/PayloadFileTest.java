@@ -1,11 +1,11 @@
 package io.tierstream.bench.payload;
 
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,10 +32,12 @@ class PayloadFileTest {
             byte[] value = encoder.apply(stamp);
 
             assertThat(new String(value, UTF_8)).contains(expectedContents.get(sequence));
-            assertThat(PayloadFormat.FILE.verifyValue(SEED, ByteBuffer.wrap(value))).isEqualTo(stamp);
+            assertThat(PayloadFormat.FILE.verifyValue(SEED, ByteBuffer.wrap(value)))
+                    .isEqualTo(stamp);
             for (int index = 0; index < value.length; index += 1 + index / 100) {
                 value[index] ^= 1;
-                assertThat(PayloadFormat.FILE.verifyValue(SEED, ByteBuffer.wrap(value))).isNull();
+                assertThat(PayloadFormat.FILE.verifyValue(SEED, ByteBuffer.wrap(value)))
+                        .isNull();
                 value[index] ^= 1;
             }
         }

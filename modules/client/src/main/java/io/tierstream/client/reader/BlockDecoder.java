@@ -1,13 +1,12 @@
 package io.tierstream.client.reader;
 
-import io.tierstream.protocol.model.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.client.Event;
 import io.tierstream.client.ReaderOptions;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.List;
-import java.util.Map;
 
 /** Decodes event blocks that come from no subscription. */
 public final class BlockDecoder {

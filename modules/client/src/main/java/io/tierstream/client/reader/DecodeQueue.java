@@ -1,18 +1,16 @@
 package io.tierstream.client.reader;
 
-import java.util.Arrays;
-import java.util.function.BooleanSupplier;
-import io.tierstream.protocol.codec.PackedValue;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.CompressedPayload;
+import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +62,8 @@ final class DecodeQueue {
     void addBlocks(ByteBuf blocks, boolean compressed, Consumer<DecodedBlocks> consumer) {
         @Nullable Bytes[] dictionaries = dictionariesBySlot;
         boolean deferred = isDeferred.getAsBoolean();
-        if ((deferred && !compressed) || isDecodedInline(blocks.readableBytes(), compressed || dictionaries.length > 0)) {
+        if ((deferred && !compressed)
+                || isDecodedInline(blocks.readableBytes(), compressed || dictionaries.length > 0)) {
             var decoded = new DecodedBlocks(blocks, compressed, dictionaries, filter, deferred);
             addTask(() -> consumer.accept(decoded));
             return;

@@ -1,8 +1,6 @@
 package io.tierstream.client.reader;
 
-import java.util.Objects;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierstream.client.Event;
 import io.tierstream.protocol.codec.CompressedPayload;
@@ -10,14 +8,13 @@ import io.tierstream.protocol.codec.FlatBuffer;
 import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
-import io.tierstream.protocol.event.Header;
 import io.tierstream.protocol.event.PackedRecords;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

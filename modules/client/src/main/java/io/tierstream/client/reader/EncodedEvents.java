@@ -110,7 +110,8 @@ final class EncodedEvents extends AbstractList<Event> implements RandomAccess {
         int headersLength = EventRecord.getHeadersLength(records, index);
         byte[] key = EventRecord.isKeyNull(records, index)
                 ? null
-                : ByteBufUtil.getBytes(records, EventRecord.getKeyIndex(index), EventRecord.getKeyLength(records, index));
+                : ByteBufUtil.getBytes(
+                        records, EventRecord.getKeyIndex(index), EventRecord.getKeyLength(records, index));
         return new Event(
                 key,
                 copyValue(index, valueIndex),

@@ -1,10 +1,10 @@
 package io.tierstream.client.reader;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.protocol.codec.Fields;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.TimeBounds;
+import io.tierstream.protocol.codec.Fields;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.message.GroupMessage.GroupFilter;
 import io.tierstream.protocol.model.Bytes;

@@ -346,7 +346,11 @@ public final class SegmentReader {
     private TailChannel getChannel(SegmentInfo segment) {
         return channels.computeIfAbsent(
                 segment.containerId(),
-                id -> new TailChannel(cluster, id, this, new DecodeQueue(cluster.getLoop(), workers, filter, this::isDecodingDeferred)));
+                id -> new TailChannel(
+                        cluster,
+                        id,
+                        this,
+                        new DecodeQueue(cluster.getLoop(), workers, filter, this::isDecodingDeferred)));
     }
 
     private boolean isDecodingDeferred() {

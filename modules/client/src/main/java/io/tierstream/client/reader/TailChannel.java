@@ -2,7 +2,6 @@ package io.tierstream.client.reader;
 
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
-import io.tierstream.client.Event;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.OwnerConnection;

@@ -21,8 +21,8 @@ class DecodeQueueTest {
     private final List<Runnable> workerTasks = new ArrayList<>();
     private final NettyRuntime runtime = new NettyRuntime(handled::add);
     private final EventLoop loop = runtime.createLoop("test");
-    private final DecodeQueue queue =
-            new DecodeQueue(loop, workerTasks::add, new EventFilter(ReaderOptions.DEFAULT, Routing.ORDERED), () -> false);
+    private final DecodeQueue queue = new DecodeQueue(
+            loop, workerTasks::add, new EventFilter(ReaderOptions.DEFAULT, Routing.ORDERED), () -> false);
 
     @AfterEach
     void closeRuntime() {

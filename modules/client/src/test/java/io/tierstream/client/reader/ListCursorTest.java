@@ -42,7 +42,8 @@ class ListCursorTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void readsEveryFieldAfterThePushIsReleased(boolean deferred) {
-        List<Event> events = decodePush(createPush(), ReaderOptions.DEFAULT, deferred).getEvents();
+        List<Event> events =
+                decodePush(createPush(), ReaderOptions.DEFAULT, deferred).getEvents();
         EventCursor cursor = new ListCursor(List.of(events, List.of(), events));
 
         assertThatIllegalStateException().isThrownBy(cursor::getKey);

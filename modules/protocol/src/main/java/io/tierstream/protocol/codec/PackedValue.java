@@ -167,7 +167,13 @@ public final class PackedValue {
 
         /** The capacity is the same for every caller, so that a malformed frame has the same result for each. */
         private boolean decompressFrame(
-                Bytes dictionary, byte[] input, int frameIndex, int frameLength, byte[] output, int outputIndex, int plainLength) {
+                Bytes dictionary,
+                byte[] input,
+                int frameIndex,
+                int frameLength,
+                byte[] output,
+                int outputIndex,
+                int plainLength) {
             int capacity = plainLength + OUTPUT_PADDING_BYTES;
             try {
                 return contexts.getContext(dictionary)

@@ -39,7 +39,13 @@ public final class TemplateDecoder {
      * @return whether they are the encoding of exactly {@code plainLength} bytes
      */
     public boolean decodeValue(
-            Templates templates, byte[] input, int inputIndex, int length, byte[] output, int outputIndex, int plainLength) {
+            Templates templates,
+            byte[] input,
+            int inputIndex,
+            int length,
+            byte[] output,
+            int outputIndex,
+            int plainLength) {
         trace.clear();
         int first = input[inputIndex];
         textIndex = inputIndex + (first >= 0 ? 1 : 2);
