@@ -1,4 +1,4 @@
-# Voters that could not save their terms never stand again (open)
+# Voters that could not save their terms never stand again
 
 **Found by** a model tester of the fixes for full disks, in 3 of 3 runs, and once on `27b4a36d`. No event is lost.
 
@@ -7,6 +7,7 @@
 **Cause.** Ratis's election thread ends if it cannot write `raft-meta.tmp`, and reports that to nobody. `LogFailureRecovery` then checks only the free bytes.
 Any other failure of that write should do the same. A voter that can save its term wakes the others.
 
-**Possible fix, not attempted.** Reopen a server that stays a candidate in one term for several election timeouts, and probe its disk with a write.
+**Fix.** A candidate without an election thread for 1 s counts as a failed write: it reports its disk, and is reopened after a probe has succeeded. A timeout on the term was rejected,
+since an isolated candidate repeats its pre-vote in one term. So were probes during every election, which miss a short failure.
 
-**Test.** `RatisFullDiskTest.voterThatCannotSaveItsTermReportsItsDisk` is an expected failure. It covers the missing report, and not the missing election.
+**Test.** `RatisFullDiskTest.voterThatCannotSaveItsTermReportsItsDiskAndStandsAgain`.

@@ -1,7 +1,11 @@
 package io.tierstream.cli;
 
+import io.tierstream.client.WriterOptions;
+import io.tierstream.client.TierstreamClient;
+import io.tierstream.client.EventWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -50,7 +54,7 @@ class DashboardIT {
                         .isTrue();
                 assertThat(hasSamples(
                                 prometheus,
-                                "tierstream_stream_refused_batches_total{stream='s',code='sequence_reused'}"))
+                                "tierstream_stream_refused_batches_total{stream='s',code='session_superseded'}"))
                         .isTrue();
                 assertThat(prometheus.fetchJson("GET /api/v1/rules", "").findValuesAsText("health"))
                         .containsOnly("ok");
@@ -62,9 +66,15 @@ class DashboardIT {
 
     private static void generateTraffic(LocalCluster cluster, CommandRunner runner) throws Exception {
         runner.runCommand("stream create s");
-        String append = "append s --key k --writer-id w --sequence-field n";
-        runner.runWithInput(append, "{\"n\":1}\n{\"n\":2}\n{\"n\":3}\n").assertStatus(0);
-        runner.runWithInput(append, "{\"n\":3,\"other\":1}\n").assertStatus(1);
+        try (var client = TierstreamClient.connect(cluster.getEndpoints())) {
+            WriterOptions options = WriterOptions.DEFAULT.withWriterId("w");
+            EventWriter superseded = client.createWriter("s", options);
+            superseded.append("k", new byte[1]).get();
+            EventWriter successor = client.createWriter("s", options);
+            successor.append("k", new byte[1]).get();
+            assertThatThrownBy(superseded.append("k", new byte[1])::get).hasMessageContaining("opened again");
+            successor.append("k", new byte[1]).get();
+        }
         runner.runCommand("read s --group g");
         runner.runCommand("stream flush s");
         runner.runCommand("read s");

@@ -1,5 +1,7 @@
 package io.tierstream.controller.ratis;
 
+import org.apache.ratis.server.RaftServer;
+import java.util.Arrays;
 import io.tierstream.protocol.runtime.ProblemRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,13 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks a failed write to a voter's directory, and tells when the directory takes writes again. Ratis does not recover
- * from such a failure, so its server is closed meanwhile. Thread-safe, except {@link #tryClearFailure}.
+ * from such a failure, so its server is closed meanwhile. Thread-safe, except {@link #tryClearFailure} and {@link #checkElection}.
  */
 final class LogFailureRecovery {
     /** Space for the next log segment, a snapshot and the metadata files. */
     private static final long MIN_FREE_BYTES = 4 << 20;
 
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** A new candidate has no election thread for a moment. */
+    private static final long ELECTION_START_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final int PROBE_BYTES = 4096;
 
     private final Path directory;
@@ -24,6 +30,8 @@ final class LogFailureRecovery {
     private final SpaceReserve reserve;
     private volatile @Nullable Throwable failure;
     private long probeNanos = System.nanoTime() - PROBE_INTERVAL_NANOS;
+    private long electionSeenNanos = System.nanoTime();
+    private int missingElectionCount;
 
     LogFailureRecovery(Path directory, ProblemRegistry.Reporter reporter, SpaceReserve reserve) {
         this.reserve = reserve;
@@ -46,6 +54,24 @@ final class LogFailureRecovery {
 
     boolean hasFailed() {
         return failure != null;
+    }
+
+    /** Records a failure if a candidate has lost its election thread, which Ratis ends silently when it cannot save the term. */
+    void checkElection(RaftServer.Division division) {
+        if (!division.getInfo().isCandidate() || hasElectionThread(division.getThreadGroup())) {
+            electionSeenNanos = System.nanoTime();
+            missingElectionCount = 0;
+        } else if (++missingElectionCount > 1 && System.nanoTime() - electionSeenNanos > ELECTION_START_TIMEOUT_NANOS) {
+            missingElectionCount = 0;
+            probeNanos = System.nanoTime();
+            recordFailure(new IOException("it could not save the term of its election"));
+        }
+    }
+
+    private static boolean hasElectionThread(ThreadGroup group) {
+        var threads = new Thread[2 * group.activeCount() + 1];
+        return Arrays.stream(threads, 0, group.enumerate(threads))
+                .anyMatch(thread -> thread.getName().contains("LeaderElection"));
     }
 
     /** Records a failure if the file system is full. Ratis does not report that it could not save a term or a vote. */

@@ -333,6 +333,9 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
         if (!division.getInfo().isAlive() || division.getInfo().getLeaderId() == null) {
             getLogFailure().checkFreeSpace();
         }
+        if (!getLogFailure().hasFailed()) {
+            getLogFailure().checkElection(division);
+        }
         unsyncedIndex = readIfWritable(division, () -> findUnsyncedIndex(division.getRaftLog()))
                 .orElse(ConsensusLog.NO_ENTRY);
         // Read first, since a failed write is recorded before it closes the server.

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * and acknowledged entries. It takes no part in Raft until the answers of the other voters bound what it can have
  * forgotten. From then on it behaves as if it had voted in the bounding term and held the bounding entry. Thread-safe.
  *
- * <p>The answers suffice when every voter has answered without an entry, or when every voter has answered or been declared lost
+ * <p>The answers suffice when every voter has answered without an entry after the first, or when every voter has answered or been declared lost
  * and the lost and empty ones together are a minority. A silent voter may hold a vote or an acknowledgement of this voter's previous process, and complete a
  * majority with it later. So without its answer, the recovered voters among the answers must intersect every majority, and
  * a barrier must commit: an entry that was appended after this process started, which makes such a majority harmless.
@@ -283,7 +283,7 @@ final class VoterRecovery {
     }
 
     private boolean areAnswersComplete(List<RaftVoter> voters) {
-        return (areAllLogsEmpty() && findAnswers(voters).count() == voters.size())
+        return (isFirstStart() && findAnswers(voters).count() == voters.size())
                 || (areRemainingVotersKnown(voters)
                         && (!hasLostVoter(voters) || findLatestVerdict().equals(LogVerdict.CURRENT)));
     }
@@ -331,6 +331,11 @@ final class VoterRecovery {
 
     private boolean areAllLogsEmpty() {
         return answers.values().stream().allMatch(state -> state.lastEntryIndex() < 0);
+    }
+
+    /** Entry 0 is the founding configuration, which says no more than the settings do. */
+    private boolean isFirstStart() {
+        return answers.values().stream().allMatch(state -> state.lastEntryIndex() <= 0);
     }
 
     /** Empty logs prove a first start only with equal settings: a standby of a running cluster has an empty log too. */

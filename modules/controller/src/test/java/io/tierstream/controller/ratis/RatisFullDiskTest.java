@@ -1,5 +1,6 @@
 package io.tierstream.controller.ratis;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.abort;
@@ -140,15 +141,15 @@ class RatisFullDiskTest {
 
     /** A directory in its place fails the write of the term, as a lack of inodes does. */
     @Test
-    @ExpectedFailure(bug = "exhausted-inodes-stop-elections", message = "a voter reports its disk")
-    void voterThatCannotSaveItsTermReportsItsDisk() throws IOException {
+    void voterThatCannotSaveItsTermReportsItsDiskAndStandsAgain() throws IOException {
         try (var cluster = new RatisCluster(directory, 3)) {
             cluster.startVoters(1, 2, 3);
             cluster.commitEntries("first");
             cluster.awaitEntries(List.of("first"));
             int leaderId = cluster.awaitLeader().nodeId;
+            List<Path> obstacles = new ArrayList<>();
             for (int nodeId : cluster.getOtherIds(leaderId)) {
-                Files.createDirectories(cluster.getSnapshotDirectory(nodeId).resolveSibling("current/raft-meta.tmp"));
+                obstacles.add(Files.createDirectories(cluster.getSnapshotDirectory(nodeId).resolveSibling("current/raft-meta.tmp")));
             }
 
             cluster.stopVoters(leaderId);
@@ -156,6 +157,12 @@ class RatisFullDiskTest {
             assertThat(cluster.tryWaitUntil(() -> !cluster.listProblems().isEmpty(), Duration.ofSeconds(5)))
                     .as("a voter reports its disk")
                     .isTrue();
+
+            for (Path obstacle : obstacles) {
+                Files.delete(obstacle);
+            }
+            cluster.commitEntries("second");
+            cluster.awaitEntries(List.of("first", "second"));
         }
     }
 

@@ -31,7 +31,6 @@ class VoterRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "interrupted-first-start-waits", message = "have empty disks")
     void firstStartContinuesIfOnlyItsLeaderHasWrittenTheFoundingConfiguration() {
         recovery.recordState(createState(1, 1, 1, 0, false, THREE));
         recovery.recordState(createState(2, 1, 0, -1, false, THREE));
