@@ -56,6 +56,10 @@
         <ratis.version>3.3.0</ratis.version>
         <slf4j.version>2.0.20</slf4j.version>
 
+        <!-- bin/test runs the tests of the simulation module beside the others, instead of after those of its dependencies. -->
+        <skip.simulation.tests>false</skip.simulation.tests>
+        <skip.other.tests>false</skip.other.tests>
+        <skip.unit.tests>${skip.other.tests}</skip.unit.tests>
         <test.jvm.options>
             --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx2g -XX:MaxDirectMemorySize=4g
             -Dorg.slf4j.simpleLogger.defaultLogLevel=warn
@@ -395,6 +399,7 @@
                     <version>3.5.6</version>
                     <configuration>
                         <argLine>${test.jvm.options}</argLine>
+                        <skipExec>${skip.unit.tests}</skipExec>
                         <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
                     </configuration>
                 </plugin>

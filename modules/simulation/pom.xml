@@ -13,6 +13,10 @@
     <artifactId>tierstream-simulation</artifactId>
     <description>Deterministic simulator of a whole cluster.</description>
 
+    <properties>
+        <skip.unit.tests>${skip.simulation.tests}</skip.unit.tests>
+    </properties>
+
     <dependencies>
         <dependency>
             <groupId>io.tierstream</groupId>

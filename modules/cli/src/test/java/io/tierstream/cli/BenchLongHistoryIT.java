@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(300)
+@Tag("long")
 class BenchLongHistoryIT {
     @Test
     void everySeekInTwoYearsOfHistoryFindsItsFirstEvent(@TempDir Path directory) throws IOException {

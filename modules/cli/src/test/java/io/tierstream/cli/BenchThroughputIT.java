@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +13,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
+@Tag("long")
 class BenchThroughputIT {
     @RegisterExtension
     static final ClusterExtension CLUSTER = new ClusterExtension(3, Map.of("tiering.window-age", "500ms"));

@@ -34,7 +34,7 @@ class DashboardIT {
     @Test
     void everyPanelHasDataAndEveryRuleEvaluates(@TempDir Path directory) throws Exception {
         assumeTrue(MinioServer.findExecutable("prometheus").isPresent(), "prometheus is not installed");
-        try (var temporary = TemporaryCluster.start(3, ClusterSpec.parseOverrides(List.of(), false));
+        try (var temporary = TemporaryCluster.start(3, ClusterSpec.parseOverrides(List.of("store.warm-up=false"), false));
                 var httpClient = HttpClient.newHttpClient()) {
             LocalCluster cluster = temporary.getCluster();
             generateTraffic(cluster, new CommandRunner(directory, cluster.getEndpoints()));

@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import org.junit.jupiter.api.Tag;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.Timeout;
  * then flushed and the whole cluster restarted, and each test checks the result in one way.
  */
 @Timeout(300)
+@Tag("long")
 class DurabilityIT {
     private static final String STREAM_NAME = "fleet";
     private static final int JOURNAL_CAPACITY_BYTES = 128 << 20;

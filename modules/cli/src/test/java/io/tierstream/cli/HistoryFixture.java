@@ -31,6 +31,8 @@ record HistoryFixture(TierstreamClient client, LocalCluster cluster) {
             "128MiB",
             "memory.budget",
             "512MiB",
+            "store.warm-up",
+            "false",
             "scaling.automatic",
             "false",
             "catalog.interval",

@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import org.junit.jupiter.api.Tag;
 import static io.tierstream.cli.KafkaClients.describeRecord;
 import static io.tierstream.cli.KafkaClients.readCompleteLines;
 import static io.tierstream.cli.KafkaClients.runInThread;
@@ -46,6 +47,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * The Java client and librdkafka produce to a partitioned and an ordered stream, and consume in one group of four members,
  * while partitions move, segments split, data is tiered, and nodes are killed and paused.
  */
+@Tag("long")
 class KafkaFaultIT {
     private static final int PARTITION_COUNT = 8;
     private static final int KEY_COUNT = 50;

@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster is killed while it appends and scales, and another takes over its bucket. */
 @Timeout(300)
+@Tag("long")
 class RestoreIT {
     private static final String STREAM_NAME = "fleet";
     private static final TopicPartition PARTITION = new TopicPartition("topic", 0);

@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import org.junit.jupiter.api.Tag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The runbook for the loss of a majority of the controller's log, on a cluster that is killed while it appends and scales. */
 @Timeout(300)
+@Tag("long")
 class TierJournalsIT {
     private static final String STREAM_NAME = "fleet";
     private static final int KEY_COUNT = 10;

@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.cli.cluster.ClusterSpec;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A power cut of three node processes, after which one or two of their directories are gone. */
 @Timeout(300)
+@Tag("long")
 class VoterLossIT {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 

@@ -1,5 +1,6 @@
 package io.tierstream.simulation;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -75,6 +76,7 @@ class SimulationTest {
             "writer.expiredResends");
 
     @Test
+    @Tag("long")
     void keepsEveryGuaranteeUnderFaults() {
         SeedSummary summary = SeedSummary.runSeeds(0, SEED_COUNT, THREAD_COUNT, failure -> {});
 

@@ -1,5 +1,7 @@
 package io.tierstream.cli;
 
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Tag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -41,9 +43,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Query engines read the tables of a cluster of node processes from MinIO. */
+/** A query engine reads the tables of a cluster of node processes from MinIO. Each engine has a subclass, so that they run in parallel. */
+@Tag("long")
 @Timeout(600)
-class IcebergTableIT {
+abstract class IcebergTableContract {
     private static final String STREAM_NAME = "fleet";
     private static final List<String> SMALL_STREAM_NAMES =
             List.of("small0", "small1", "small2", "small3", "small4", "small5");
@@ -70,9 +73,11 @@ class IcebergTableIT {
         }
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void returnsExactlyTheEventsBeforeTheCutThroughFaultsAndARestore(TableReader.Engine engine) throws Exception {
+    abstract TableReader.Engine getEngine();
+
+    @Test
+    void returnsExactlyTheEventsBeforeTheCutThroughFaultsAndARestore() throws Exception {
+        TableReader.Engine engine = getEngine();
         assumeTrue(MinioServer.isInstalled() && engine.isInstalled(), "minio or the engine is not on PATH");
         minio = new MinioServer(directory, List.of("tierstream"));
         minio.start();
