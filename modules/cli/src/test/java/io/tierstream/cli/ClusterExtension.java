@@ -23,7 +23,9 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 final class ClusterExtension implements BeforeAllCallback, AfterAllCallback {
     private final int nodeCount;
     /** The warm-up would double the CPU time of each start. The tests of the benchmarks, the demo and the release run it. */
-    private final Map<String, String> settings = new HashMap<>(Map.of("journal.capacity", "256MiB", "store.warm-up", "false"));
+    private final Map<String, String> settings =
+            new HashMap<>(Map.of("journal.capacity", "256MiB", "store.warm-up", "false"));
+
     private TemporaryCluster temporaryCluster;
     private TierstreamClient client;
     private CommandRunner commands;

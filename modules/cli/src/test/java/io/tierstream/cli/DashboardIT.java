@@ -1,8 +1,5 @@
 package io.tierstream.cli;
 
-import io.tierstream.client.WriterOptions;
-import io.tierstream.client.TierstreamClient;
-import io.tierstream.client.EventWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +9,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tierstream.cli.cluster.ClusterSpec;
 import io.tierstream.cli.cluster.LocalCluster;
 import io.tierstream.cli.cluster.TemporaryCluster;
+import io.tierstream.client.EventWriter;
+import io.tierstream.client.TierstreamClient;
+import io.tierstream.client.WriterOptions;
 import io.tierstream.protocol.netty.LoopbackPorts;
 import io.tierstream.testkit.MinioServer;
 import java.io.IOException;
@@ -34,7 +34,8 @@ class DashboardIT {
     @Test
     void everyPanelHasDataAndEveryRuleEvaluates(@TempDir Path directory) throws Exception {
         assumeTrue(MinioServer.findExecutable("prometheus").isPresent(), "prometheus is not installed");
-        try (var temporary = TemporaryCluster.start(3, ClusterSpec.parseOverrides(List.of("store.warm-up=false"), false));
+        try (var temporary =
+                        TemporaryCluster.start(3, ClusterSpec.parseOverrides(List.of("store.warm-up=false"), false));
                 var httpClient = HttpClient.newHttpClient()) {
             LocalCluster cluster = temporary.getCluster();
             generateTraffic(cluster, new CommandRunner(directory, cluster.getEndpoints()));

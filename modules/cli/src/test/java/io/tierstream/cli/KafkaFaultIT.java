@@ -1,6 +1,5 @@
 package io.tierstream.cli;
 
-import org.junit.jupiter.api.Tag;
 import static io.tierstream.cli.KafkaClients.describeRecord;
 import static io.tierstream.cli.KafkaClients.readCompleteLines;
 import static io.tierstream.cli.KafkaClients.runInThread;
@@ -40,6 +39,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 

@@ -1,13 +1,13 @@
 package io.tierstream.controller.ratis;
 
-import org.apache.ratis.server.RaftServer;
-import java.util.Arrays;
 import io.tierstream.protocol.runtime.ProblemRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
 
 /**

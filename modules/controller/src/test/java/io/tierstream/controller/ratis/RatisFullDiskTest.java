@@ -1,11 +1,9 @@
 package io.tierstream.controller.ratis;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.abort;
 
-import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.TemporaryFileSystem;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -149,7 +148,8 @@ class RatisFullDiskTest {
             int leaderId = cluster.awaitLeader().nodeId;
             List<Path> obstacles = new ArrayList<>();
             for (int nodeId : cluster.getOtherIds(leaderId)) {
-                obstacles.add(Files.createDirectories(cluster.getSnapshotDirectory(nodeId).resolveSibling("current/raft-meta.tmp")));
+                obstacles.add(Files.createDirectories(
+                        cluster.getSnapshotDirectory(nodeId).resolveSibling("current/raft-meta.tmp")));
             }
 
             cluster.stopVoters(leaderId);

@@ -6,7 +6,6 @@ import io.tierstream.protocol.message.ControllerMessage.LogVerdict;
 import io.tierstream.protocol.message.ControllerMessage.VoterState;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.RaftVoter;
-import io.tierstream.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.protocol.TermIndex;
