@@ -10,4 +10,4 @@ That alone was not enough: for a snapshot that adds no file, Spark plans no batc
 So each version also has a parent with the same manifest list, and Spark refuses the step to its child.
 A version now also [keeps append snapshots](../typed-columns.md#incremental-reads), and this pair starts only a history that lacks the table's beginning.
 
-**Test.** `IcebergTableIT` continues one streaming read through all its faults and expects every row once. After a restore, both that read and a new one must fail.
+**Test.** `SparkTableIT` continues one streaming read through all its faults and expects every row once. After a restore, both that read and a new one must fail.

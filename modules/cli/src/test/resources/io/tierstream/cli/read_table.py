@@ -1,4 +1,4 @@
-"""Reads Iceberg tables for IcebergTableIT, with pyiceberg or Spark.
+"""Reads Iceberg tables for IcebergTableContract, with pyiceberg or Spark.
 
 Arguments: ENGINE S3_ENDPOINT ACCESS_KEY SECRET_KEY. Each input line is the URL of a REST catalog and a stream name, or the
 URL of a metadata file. For Spark, a third word starts another streaming read.
