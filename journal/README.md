@@ -82,6 +82,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 - [The cost of an event from a Kafka producer](kafka-throughput.md)
 - [Quotas for Kafka producers](kafka-quotas.md)
 - [The HTTP listener](http.md)
+- [A second address, reloaded certificates and node metrics](kubernetes.md)
 - [The console](console.md)
 - [Followers that stop reading](stalled-followers.md)
 - [Command line: process identity and the append pipeline](command-line.md)

@@ -28,3 +28,11 @@ and `BenchFailoverIT` passed its 180 s limit. They now run last, with one JVM fo
   writers were 2 s behind when those were taken, so the limit was probably below the steady 12 to 21 MB. The cluster had recovered in 22 s.
   Ending when the outage's backlog had halved (`be5185a`) would have passed a backlog that stays there. The limit is now at least 2 s of the load.
 - **`SizeLimitsTest` took 84 to over 120 s.** It opened 24,576 writers in sequence, each with one Raft commit. It now opens 64 at a time.
+
+## Short and long tests
+
+`.ci/run` had grown to 28 minutes. Its two longest chains were one class that read the table with two engines in sequence, 641 s on a loaded machine, and the tests of the simulation module, which
+Maven started only after those of its dependencies, in four JVMs. A node's start took 28 CPU seconds there, and 54 with its warm-up.
+
+So the engines have a class each, the simulation module has its own stage, and functional tests start their nodes without the warm-up. The long fault runs and the seed sweep moved to `bin/test --long`. No test
+was dropped, and no limit changed. Running the deterministic tests beside the multi-process ones at a lower priority was rejected: they share physical cores, and the first attempt at that overlap failed.
