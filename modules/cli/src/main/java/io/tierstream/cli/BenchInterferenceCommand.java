@@ -22,7 +22,7 @@ final class BenchInterferenceCommand extends ScenarioCommand {
             split = ",",
             paramLabel = "NAME",
             description =
-                    "Of cold_readers, filtered_groups, calm, split_burst, lagging_readers, large_events, short_lived and reconnects. Default: all.")
+                    "Of cold_readers, filtered_groups, paced_groups, calm, split_burst, lagging_readers, large_events, short_lived, reconnects, backlogs and key_flood. Default: all.")
     List<DisturbanceKind> kinds = List.of(DisturbanceKind.values());
 
     @Option(

@@ -9,6 +9,8 @@ public enum DisturbanceKind {
     COLD_READERS,
     @TypeId(1)
     FILTERED_GROUPS,
+    @TypeId(8)
+    PACED_GROUPS,
     @TypeId(2)
     CALM,
     @TypeId(3)
@@ -20,7 +22,11 @@ public enum DisturbanceKind {
     @TypeId(6)
     SHORT_LIVED,
     @TypeId(7)
-    RECONNECTS;
+    RECONNECTS,
+    @TypeId(9)
+    BACKLOGS,
+    @TypeId(10)
+    KEY_FLOOD;
 
     public String getLabel() {
         return name().toLowerCase(Locale.ROOT);
@@ -30,6 +36,7 @@ public enum DisturbanceKind {
         return switch (this) {
             case COLD_READERS -> new ColdReaders(context);
             case FILTERED_GROUPS -> new FilteredGroups(context);
+            case PACED_GROUPS -> new PacedGroups(context);
             case CALM ->
                 () -> {
                     Thread.sleep(context.getRemainingTime());
@@ -40,6 +47,8 @@ public enum DisturbanceKind {
             case LARGE_EVENTS -> new LargeEvents(context);
             case SHORT_LIVED -> new ShortLivedStreams(context);
             case RECONNECTS -> new MassReconnects(context);
+            case BACKLOGS -> new BackloggedWriters(context);
+            case KEY_FLOOD -> new KeyFlood(context);
         };
     }
 }

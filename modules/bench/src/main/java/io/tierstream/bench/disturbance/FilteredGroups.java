@@ -1,17 +1,12 @@
 package io.tierstream.bench.disturbance;
 
 import io.tierstream.bench.KeySpace;
-import io.tierstream.bench.check.MergedReader;
 import io.tierstream.client.EventReader;
 import io.tierstream.client.GroupOptions;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.protocol.model.StreamConfig;
 import java.time.Instant;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
@@ -54,13 +49,6 @@ final class FilteredGroups implements Disturbance {
                 .withBufferBytes(4 << 20)
                 .withStart(new GroupStart.Time(startTime))
                 .withSelection(ReaderOptions.DEFAULT.withKeyPrefix(prefix).withToTime(Instant.now()));
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<CompletableFuture<EventReader>> members = IntStream.range(0, memberCount)
-                    .mapToObj(_ -> CompletableFuture.<EventReader>supplyAsync(
-                            () -> context.getClient().joinReaderGroup(stream.getName(), groupName, options), threads))
-                    .toList();
-            return new MergedReader(
-                    members.stream().map(CompletableFuture::join).toList());
-        }
+        return stream.joinGroup(groupName, options, memberCount);
     }
 }

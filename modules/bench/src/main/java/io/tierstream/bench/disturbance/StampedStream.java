@@ -13,6 +13,11 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.TierstreamException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import io.tierstream.bench.check.MergedReader;
+import io.tierstream.client.GroupOptions;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
@@ -117,6 +122,18 @@ final class StampedStream {
             }
         });
         return completeCount.sum();
+    }
+
+    /** Returns {@code memberCount} members, which join at once, as one reader. */
+    EventReader joinGroup(String groupName, GroupOptions options, int memberCount) {
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<CompletableFuture<EventReader>> members = IntStream.range(0, memberCount)
+                    .mapToObj(_ -> CompletableFuture.<EventReader>supplyAsync(
+                            () -> context.getClient().joinReaderGroup(name, groupName, options), threads))
+                    .toList();
+            return new MergedReader(
+                    members.stream().map(CompletableFuture::join).toList());
+        }
     }
 
     void verifyEvents() throws InterruptedException {

@@ -28,7 +28,7 @@ public final class InterferenceScenario {
     private static final Duration MAX_OVERRUN = Duration.ofMinutes(10);
 
     /** An upper bound on what the disturbances append at a scale of 1%. */
-    private static final long DISTURBANCE_BYTES_PER_PERCENT = 70_000_000;
+    private static final long DISTURBANCE_BYTES_PER_PERCENT = 150_000_000;
 
     private static final Duration GET_LATENCY = Duration.ofMillis(30);
     private static final Duration PUT_LATENCY = Duration.ofMillis(100);
