@@ -31,6 +31,7 @@ public final class FailoverScenario {
     /** The most boundaries that one request may name. */
     private static final int MAX_BOUNDARIES_PER_REQUEST = 10_000;
 
+    /** The readers' rate as a multiple of the append rate, up to the full scale. */
     private static final int HISTORY_RATE_FACTOR = 5;
 
     /** Ends the load if the phases do not. */
@@ -64,7 +65,8 @@ public final class FailoverScenario {
                     scale.victimUntieredBytes(),
                     scale.historyReaderCount());
         }
-        long appendedBytes = options.withDuration(EXPECTED_PHASES_DURATION).estimateAppendedBytes();
+        BenchOptions expectedRun = options.withDuration(EXPECTED_PHASES_DURATION);
+        long appendedBytes = expectedRun.estimateAppendedBytes();
         long paddingBytes = JOURNAL_BLOCK_BYTES
                 * Math.min(options.rate(), MAX_JOURNAL_WRITES_PER_SECOND)
                 * options.warmup().plus(EXPECTED_PHASES_DURATION).toSeconds();
@@ -73,7 +75,7 @@ public final class FailoverScenario {
                 "1d",
                 "journal.capacity",
                 Long.toString(Math.clamp(appendedBytes + paddingBytes, MIN_JOURNAL_BYTES, MAX_JOURNAL_BYTES)));
-        try (BenchCluster cluster = launcher.launchCluster(settings, appendedBytes)) {
+        try (BenchCluster cluster = launcher.launchCluster(settings, RunSettings.DEFAULT.estimateStoredBytes(expectedRun))) {
             FaultControl faults = cluster.findFaultControl()
                     .filter(control -> control.getNodeIds().size() >= MIN_NODE_COUNT)
                     .orElseThrow(() -> new TierstreamException(
@@ -110,7 +112,7 @@ public final class FailoverScenario {
                 var history = new HistoryProcess(options, cluster, run)) {
             run.start();
             run.getClock().sleepUntil(options.warmup());
-            history.start(scale.historyReaderCount(), options.rate() * HISTORY_RATE_FACTOR);
+            history.start(scale.historyReaderCount(), Math.min(options.rate(), FailoverScale.FULL_RATE) * HISTORY_RATE_FACTOR);
             var phases = new FailoverPhases(faults, run.getClock(), scale, options.rate());
             phases.runPhases(selected, run.getReport());
             run.getClock().sleepUntil(options.warmup().plus(options.duration()));

@@ -66,7 +66,7 @@ public record RunSettings(
         return launcher.launchCluster(retention == null ? Map.of() : PROMPT_DELETION, estimateStoredBytes(options));
     }
 
-    private long estimateStoredBytes(BenchOptions options) {
+    long estimateStoredBytes(BenchOptions options) {
         long keptSeconds = retention == null
                 ? Integer.MAX_VALUE
                 : retention.plus(DELETION_DELAY).toSeconds();
