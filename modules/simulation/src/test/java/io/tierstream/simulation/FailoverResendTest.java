@@ -16,7 +16,6 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.store.config.StoreConfig;
-import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedWorld;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -52,9 +51,6 @@ class FailoverResendTest {
     private long acknowledgedCount;
 
     @Test
-    @ExpectedFailure(
-            bug = "failover-resend-collapse",
-            message = "(?s)the probations after the failover.*its commits are much slower")
     void resendsOnManyConnectionsCauseNoProbation() {
         runFailover(true, LONG_FAILURE_TIMEOUT);
 
@@ -62,7 +58,6 @@ class FailoverResendTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "failover-resend-collapse", message = "the acknowledged events/s after the failover")
     void resendsOnManyConnectionsKeepHalfOfTheThroughput() {
         assertThat(runFailover(true, LONG_FAILURE_TIMEOUT))
                 .as("the acknowledged events/s after the failover")

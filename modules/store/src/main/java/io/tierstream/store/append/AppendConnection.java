@@ -60,6 +60,7 @@ public final class AppendConnection implements InputGate.Input {
     private List<Refusal> refusals = List.of();
     private List<Duplicates> duplicates = List.of();
     private long batchCount;
+    private long answeredBatchCount;
     private int meterWindowNumber;
 
     private boolean closed;
@@ -100,8 +101,8 @@ public final class AppendConnection implements InputGate.Input {
                 getSession(writerHandle).dictionarySerialNumber = service.addDictionary(dictionary);
             case Append(ByteBuf payload) -> {
                 ByteBuf batches = FlatBuffer.borrowView(payload);
-                AppendBatch.validateAll(batches);
-                service.handleRequest(this, batches, estimateArrivalNanos());
+                int plainBytes = batches.readableBytes() + AppendBatch.validateAll(batches);
+                service.handleRequest(this, batches, plainBytes, estimateArrivalNanos());
             }
             case CompressedAppend compressed -> {
                 Append append = compressed.decompressBatches();
@@ -178,6 +179,12 @@ public final class AppendConnection implements InputGate.Input {
         pauseChangeNanos = nowNanos;
     }
 
+    /** Repeats the last result without its refusals, which acknowledges nothing new. */
+    @Override
+    public void sendPauseNotice() {
+        sendResult(new PendingResult(0, service.getNanos(), answeredBatchCount, List.of(), List.of()));
+    }
+
     /** A request that is read just after a pause may have waited for all of it. */
     private long estimateArrivalNanos() {
         long arrivalNanos = service.getArrivalNanos();
@@ -228,7 +235,11 @@ public final class AppendConnection implements InputGate.Input {
     }
 
     private void sendOldestResult() {
-        PendingResult result = pendingResults.removeFirst();
+        sendResult(pendingResults.removeFirst());
+    }
+
+    private void sendResult(PendingResult result) {
+        answeredBatchCount = result.batchCount;
         limitSuccessors(result.refusals());
         if (sentStamp != 0 && sentStamp != service.getPipeline().getStamp()) {
             sendStamp();

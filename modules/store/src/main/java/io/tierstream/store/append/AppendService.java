@@ -1,5 +1,6 @@
 package io.tierstream.store.append;
 
+import io.tierstream.store.throttle.ConnectionStarter;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.message.SegmentMessage.QuotaShare;
 import io.tierstream.protocol.model.Bytes;
@@ -28,6 +29,7 @@ public final class AppendService {
     private final BatchingMeter batchingMeter;
     private final WriterAdmission admission;
     private final InputGate gate;
+    private final ConnectionStarter connectionStarter;
     private final AppendPipeline pipeline;
     private final NativeRequest.Services nativeServices;
     private final Map<Long, Set<AppendConnection>> connectionsByAwaitedSegment = new TreeMap<>();
@@ -43,6 +45,7 @@ public final class AppendService {
             LongConsumer hourListener) {
         this.context = context;
         this.gate = new InputGate(context, steadyRates);
+        this.connectionStarter = new ConnectionStarter(context.loop());
         this.throttle = new AppendThrottle(context, backlogMemory);
         this.batchingMeter = new BatchingMeter(context.loop().getNanos());
         this.admission =
@@ -66,6 +69,10 @@ public final class AppendService {
 
     public AppendConnection createConnection(Connection connection) {
         return new AppendConnection(this, context.writer(), connection);
+    }
+
+    public ConnectionStarter getConnectionStarter() {
+        return connectionStarter;
     }
 
     public void setQuotaShares(List<QuotaShare> shares) {
@@ -154,7 +161,7 @@ public final class AppendService {
     }
 
     /** Handles a validated request, and queues its result. */
-    void handleRequest(AppendConnection connection, ByteBuf batches, long arrivalNanos) {
+    void handleRequest(AppendConnection connection, ByteBuf batches, int plainBytes, long arrivalNanos) {
         long startBytes = context.writer().getUncommittedBytes();
         pipeline.beginRequest();
         var request = new NativeRequest(nativeServices, connection, batches);
@@ -164,6 +171,7 @@ public final class AppendService {
                 connection,
                 request.getStreamId(),
                 context.writer().getUncommittedBytes() - startBytes,
+                plainBytes,
                 pipeline.getNanos());
         connection.queueResult(arrivalNanos);
     }

@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One connection to a container. It holds its input until the container has recovered, then dispatches it. */
+/** One connection to a container. It holds its input until the container has recovered and admits it, then dispatches it. */
 final class ClientConnection implements ConnectionHandler, StreamResolver {
     private final Connection connection;
     private final String clusterId;
@@ -37,6 +37,7 @@ final class ClientConnection implements ConnectionHandler, StreamResolver {
     private @Nullable ReadCursor readCursor;
 
     private boolean guarded;
+    private boolean closed;
     private Runnable readyTask = () -> {};
 
     ClientConnection(Connection connection, String clusterId, Consumer<ClientConnection> closeCallback) {
@@ -45,7 +46,15 @@ final class ClientConnection implements ConnectionHandler, StreamResolver {
         this.closeCallback = closeCallback;
     }
 
+    /** Starts to read the connection when its turn has come. */
     void start(ContainerServices recoveredServices) {
+        recoveredServices.getAppendService().getConnectionStarter().startConnection(() -> startReading(recoveredServices));
+    }
+
+    private void startReading(ContainerServices recoveredServices) {
+        if (closed) {
+            return;
+        }
         services = recoveredServices;
         connection.setReadPaused(false);
         readyTask.run();
@@ -102,6 +111,7 @@ final class ClientConnection implements ConnectionHandler, StreamResolver {
     }
 
     void close() {
+        closed = true;
         connection.close();
         heldMessages.forEach(Message::release);
         heldMessages.clear();
