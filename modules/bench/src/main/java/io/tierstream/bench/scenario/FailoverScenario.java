@@ -75,7 +75,8 @@ public final class FailoverScenario {
                 "1d",
                 "journal.capacity",
                 Long.toString(Math.clamp(appendedBytes + paddingBytes, MIN_JOURNAL_BYTES, MAX_JOURNAL_BYTES)));
-        try (BenchCluster cluster = launcher.launchCluster(settings, RunSettings.DEFAULT.estimateStoredBytes(expectedRun))) {
+        try (BenchCluster cluster =
+                launcher.launchCluster(settings, RunSettings.DEFAULT.estimateStoredBytes(expectedRun))) {
             FaultControl faults = cluster.findFaultControl()
                     .filter(control -> control.getNodeIds().size() >= MIN_NODE_COUNT)
                     .orElseThrow(() -> new TierstreamException(
@@ -112,7 +113,9 @@ public final class FailoverScenario {
                 var history = new HistoryProcess(options, cluster, run)) {
             run.start();
             run.getClock().sleepUntil(options.warmup());
-            history.start(scale.historyReaderCount(), Math.min(options.rate(), FailoverScale.FULL_RATE) * HISTORY_RATE_FACTOR);
+            history.start(
+                    scale.historyReaderCount(),
+                    Math.min(options.rate(), FailoverScale.FULL_RATE) * HISTORY_RATE_FACTOR);
             var phases = new FailoverPhases(faults, run.getClock(), scale, options.rate());
             phases.runPhases(selected, run.getReport());
             run.getClock().sleepUntil(options.warmup().plus(options.duration()));

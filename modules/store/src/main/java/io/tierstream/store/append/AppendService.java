@@ -1,6 +1,5 @@
 package io.tierstream.store.append;
 
-import io.tierstream.store.throttle.ConnectionStarter;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.message.SegmentMessage.QuotaShare;
 import io.tierstream.protocol.model.Bytes;
@@ -12,6 +11,7 @@ import io.tierstream.store.state.KeyScanner;
 import io.tierstream.store.state.StoreRecord.AppendTimeAdvanced;
 import io.tierstream.store.throttle.AppendThrottle;
 import io.tierstream.store.throttle.BacklogMemory;
+import io.tierstream.store.throttle.ConnectionStarter;
 import io.tierstream.store.throttle.InputGate;
 import io.tierstream.store.throttle.SteadyRates;
 import java.util.LinkedHashSet;

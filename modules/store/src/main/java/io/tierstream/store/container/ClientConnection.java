@@ -48,7 +48,10 @@ final class ClientConnection implements ConnectionHandler, StreamResolver {
 
     /** Starts to read the connection when its turn has come. */
     void start(ContainerServices recoveredServices) {
-        recoveredServices.getAppendService().getConnectionStarter().startConnection(() -> startReading(recoveredServices));
+        recoveredServices
+                .getAppendService()
+                .getConnectionStarter()
+                .startConnection(() -> startReading(recoveredServices));
     }
 
     private void startReading(ContainerServices recoveredServices) {

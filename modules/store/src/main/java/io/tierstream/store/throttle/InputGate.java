@@ -70,7 +70,10 @@ public final class InputGate {
         @Override
         boolean hasSpace(long expectedBytes) {
             return !isBacklogFull()
-                    && !isOverLimit(this, uncommittedBytes + expectedBytes, context.loop().getNanos());
+                    && !isOverLimit(
+                            this,
+                            uncommittedBytes + expectedBytes,
+                            context.loop().getNanos());
         }
     }
 
