@@ -136,6 +136,35 @@ class TemplatesTest {
                 .isEqualTo(value);
     }
 
+    @Test
+    void restoresNumbersOfAnyLengthAfterConstantsOfAnyLength() {
+        for (int nameLength = 0; nameLength <= Edge.HEAD_BYTES; nameLength++) {
+            String format = "{\"a\":1,\"" + "n".repeat(nameLength) + "\":%s,\"z\":2}";
+            Templates templates = trainTemplates(createValues(format));
+            for (int digitCount = 1; digitCount <= 20; digitCount++) {
+                byte[] value = format.formatted("12345678901234567890".substring(0, digitCount))
+                        .getBytes(UTF_8);
+
+                assertThat(decodeFrame(decoder, templates, encodeValue(templates, value), value.length))
+                        .isEqualTo(value);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0x00, 0x77, 0xee, 0xff})
+    void refusesTheLongestFrameOfTemplatesWithoutAnEnd(int symbols) {
+        Templates templates = Templates.parse(
+                Templates.serialize(List.of(List.of(new Transition(Bytes.ofUtf8(","), Edge.Kind.DECIMAL, 0)))));
+        byte[] frame = new byte[MAX_BYTES];
+        Arrays.fill(frame, 1, frame.length, (byte) symbols);
+
+        assertThat(decodeFrame(decoder, templates, frame, MAX_BYTES)).isNull();
+        assertThat(decodeFrame(decoder, templates, new byte[2], MAX_BYTES)).isNull();
+        assertThat(encodeValue(templates, ",1".repeat(MAX_BYTES / 2).getBytes(UTF_8)))
+                .isNull();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"1", "x"})
     void restoresAFieldThatFillsTheLongestValue(String character) {

@@ -138,7 +138,7 @@ public final class PackedValue {
             int plainLength = getPlainLength(input, index);
             int frameIndex = index + HEADER_BYTES;
             int frameLength = getShort(input, index + 3) & ~TEMPLATE_FLAG;
-            decoder.getTrace().clear();
+            decoder.clearTrace();
             boolean decoded;
             if (frameLength != getShort(input, index + 3)) {
                 Optional<Templates> templates = templatesCache.getContext(dictionary);

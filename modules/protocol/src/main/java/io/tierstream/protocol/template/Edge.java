@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** One step of {@link Templates}: a constant, and then at most one field. Immutable once its templates are constructed. */
 public final class Edge {
     /** The bytes of the constant that are compared and copied without a loop. */
-    static final int HEAD_BYTES = 3 * Long.BYTES;
+    static final int HEAD_BYTES = 4 * Long.BYTES;
 
     /** What follows the constant. The ordinals are stored. */
     public enum Kind {
@@ -32,15 +32,20 @@ public final class Edge {
     final long firstWord;
     final long secondWord;
     final long thirdWord;
+    final long fourthWord;
     final long firstMask;
     final long secondMask;
     final long thirdMask;
+    final long fourthMask;
 
     private final int sourceState;
     private final int targetState;
 
-    /** The edges that leave the target state, in the order in which an encoder tries them. */
+    /** The edges of {@link #target}, without the load of that. */
     Edge[] successors = {};
+
+    @SuppressWarnings("NullAway.Init") // The graph has cycles.
+    State target;
 
     /** The only successor, if that is a {@code DECIMAL} edge with a constant of at most {@link #HEAD_BYTES}. */
     @Nullable
@@ -56,15 +61,18 @@ public final class Edge {
         firstWord = Words.getWord(paddedConstant, 0);
         secondWord = Words.getWord(paddedConstant, Long.BYTES);
         thirdWord = Words.getWord(paddedConstant, 2 * Long.BYTES);
+        fourthWord = Words.getWord(paddedConstant, 3 * Long.BYTES);
         firstMask = Words.createMask(length);
         secondMask = Words.createMask(length - Long.BYTES);
         thirdMask = Words.createMask(length - 2 * Long.BYTES);
+        fourthMask = Words.createMask(length - 3 * Long.BYTES);
     }
 
-    void setSuccessors(Edge[] edges) {
-        successors = edges;
-        boolean simple = edges.length == 1 && edges[0].kind == Kind.DECIMAL && edges[0].length <= HEAD_BYTES;
-        nextNumber = simple ? edges[0] : null;
+    void setTarget(State state) {
+        target = state;
+        successors = state.edges;
+        Edge first = state.edges[0];
+        nextNumber = state.edges.length == 1 && first.kind == Kind.DECIMAL && first.length <= HEAD_BYTES ? first : null;
     }
 
     /** Returns the index for {@link Templates#getEdge}. */

@@ -16,6 +16,8 @@ public final class TemplateDecoder {
 
     private final byte[] symbols;
     private final Trace trace;
+    private boolean tracePending;
+    private int outputIndex;
     private int symbolIndex;
     private int symbolCount;
     private int textIndex;
@@ -23,13 +25,43 @@ public final class TemplateDecoder {
 
     /** Neither an encoded nor a plain value may exceed {@code maxBytes}, which is at most 32,767. */
     public TemplateDecoder(int maxBytes) {
-        symbols = new byte[2 * maxBytes + PADDING_BYTES];
+        // Between two checks of symbolIndex, a step reads at most one symbol for each byte that it writes.
+        symbols = new byte[3 * maxBytes + 2 * PADDING_BYTES];
         trace = new Trace(maxBytes);
     }
 
-    /** Returns an object that each call of {@link #decodeValue} overwrites. */
+    /** Returns the path of the last value, in an object that is valid until the next one. The first call for a value computes it. */
     public Trace getTrace() {
+        if (tracePending) {
+            tracePending = false;
+            tracePath(trace.getTemplates());
+        }
         return trace;
+    }
+
+    /** Makes the trace empty. */
+    public void clearTrace() {
+        tracePending = false;
+        trace.stepCount = 0;
+    }
+
+    private void tracePath(Templates templates) {
+        int[] steps = trace.steps;
+        int stepCount = 0;
+        int offset = 0;
+        symbolIndex = 0;
+        for (Edge[] edges = templates.states[0].edges; ; ) {
+            Edge edge = edges[edges.length > 1 ? readNumber() : 0];
+            int fieldLength = edge.kind == Edge.Kind.NONE || edge.kind == Edge.Kind.END ? 0 : readNumber();
+            symbolIndex += edge.kind == Edge.Kind.TEXT ? 0 : fieldLength;
+            offset += edge.length + fieldLength;
+            steps[stepCount++] = edge.index << Short.SIZE | offset;
+            if (edge.kind == Edge.Kind.END) {
+                trace.stepCount = stepCount;
+                return;
+            }
+            edges = edge.successors;
+        }
     }
 
     /**
@@ -46,7 +78,7 @@ public final class TemplateDecoder {
             byte[] output,
             int outputIndex,
             int plainLength) {
-        trace.clear();
+        clearTrace();
         int first = input[inputIndex];
         textIndex = inputIndex + (first >= 0 ? 1 : 2);
         textEndIndex = textIndex + (first >= 0 ? first : (first & 0x7f) << Byte.SIZE | (input[inputIndex + 1] & 0xff));
@@ -54,7 +86,11 @@ public final class TemplateDecoder {
             return false;
         }
         expandSymbols(input, textEndIndex, inputIndex + length - textEndIndex);
-        return followPath(templates, input, output, outputIndex, outputIndex + plainLength);
+        if (trace.templates != templates) {
+            trace.templates = templates;
+        }
+        tracePending = followPath(templates, input, output, outputIndex, outputIndex + plainLength);
+        return tracePending;
     }
 
     private void expandSymbols(byte[] input, int inputIndex, int halfCount) {
@@ -71,39 +107,27 @@ public final class TemplateDecoder {
     /** A step may read stale symbols beyond {@code symbolCount}, but the path then fails whatever they are. */
     private boolean followPath(Templates templates, byte[] input, byte[] output, int startIndex, int endIndex) {
         byte[] symbols = this.symbols;
-        int[] steps = trace.steps;
-        Edge[] candidates = templates.firstEdges;
+        Edge[] edges = templates.states[0].edges;
         int index = startIndex;
         int nextSymbol = 0;
-        for (int step = 0; nextSymbol <= symbolCount; step++) {
+        while (nextSymbol <= symbolCount) {
             int selector = 0;
-            if (candidates.length > 1) {
+            if (edges.length > 1) {
                 symbolIndex = nextSymbol;
                 selector = readNumber();
                 nextSymbol = symbolIndex;
-                if (selector >= candidates.length) {
+                if (selector >= edges.length) {
                     return false;
                 }
             }
-            Edge edge = candidates[selector];
+            Edge edge = edges[selector];
             if (edge.length > endIndex - index) {
                 return false;
             }
             writeConstant(edge, output, index);
             index += edge.length;
-            int digitCount = symbols[nextSymbol];
-            if (edge.kind == Edge.Kind.DECIMAL && digitCount <= Long.BYTES) {
-                setWord(output, index, getWord(symbols, nextSymbol + 1) + DECIMAL_BASE);
-                nextSymbol += 1 + digitCount;
-                index += digitCount;
-            } else if (edge.kind == Edge.Kind.END) {
-                steps[step] = edge.index << Short.SIZE | (index - startIndex);
-                boolean complete = index == endIndex && (nextSymbol + 1) >>> 1 == symbolCount >>> 1;
-                trace.stepCount = complete && textIndex == textEndIndex ? step + 1 : 0;
-                if (trace.templates != templates) {
-                    trace.templates = templates;
-                }
-                return trace.stepCount > 0;
+            if (edge.kind == Edge.Kind.END) {
+                return index == endIndex && (nextSymbol + 1) >>> 1 == symbolCount >>> 1 && textIndex == textEndIndex;
             } else if (edge.kind != Edge.Kind.NONE) {
                 symbolIndex = nextSymbol;
                 int fieldLength = readNumber();
@@ -113,18 +137,60 @@ public final class TemplateDecoder {
                 nextSymbol = symbolIndex;
                 index += fieldLength;
             }
-            steps[step] = edge.index << Short.SIZE | (index - startIndex);
-            candidates = edge.successors;
+            if (edge.nextNumber != null) {
+                symbolIndex = nextSymbol;
+                outputIndex = index;
+                edge = writeNumbers(edge, output, endIndex);
+                nextSymbol = symbolIndex;
+                index = outputIndex;
+            }
+            edges = edge.successors;
         }
         return false;
+    }
+
+    /** Takes the steps after {@code previous} that have no choice and a length of one symbol, and returns the last edge taken. */
+    private Edge writeNumbers(Edge previous, byte[] output, int endIndex) {
+        byte[] symbols = this.symbols;
+        int index = outputIndex;
+        int nextSymbol = symbolIndex;
+        Edge last = previous;
+        for (Edge next = last.nextNumber; next != null; next = next.nextNumber) {
+            int fieldIndex = index + next.length;
+            long digits = getWord(symbols, nextSymbol);
+            int digitCount = (int) digits & 0xff;
+            if (fieldIndex > endIndex) {
+                break;
+            }
+            setWord(output, index, next.firstWord);
+            setWord(output, index + Long.BYTES, next.secondWord);
+            if (next.length > 2 * Long.BYTES) {
+                setWord(output, index + 2 * Long.BYTES, next.thirdWord);
+                setWord(output, index + 3 * Long.BYTES, next.fourthWord);
+            }
+            setWord(output, fieldIndex, (digits >>> Byte.SIZE) + DECIMAL_BASE);
+            if (digitCount >= Long.BYTES) {
+                if (digitCount == ESCAPE) {
+                    break;
+                }
+                setWord(output, fieldIndex + Long.BYTES - 1, getWord(symbols, nextSymbol + Long.BYTES) + DECIMAL_BASE);
+            }
+            nextSymbol += 1 + digitCount;
+            index = fieldIndex + digitCount;
+            last = next;
+        }
+        outputIndex = index;
+        symbolIndex = nextSymbol;
+        return last;
     }
 
     private static void writeConstant(Edge edge, byte[] output, int index) {
         setWord(output, index, edge.firstWord);
         setWord(output, index + Long.BYTES, edge.secondWord);
         setWord(output, index + 2 * Long.BYTES, edge.thirdWord);
-        for (int offset = Edge.HEAD_BYTES; offset < edge.length; offset += Long.BYTES) {
-            setWord(output, index + offset, getWord(edge.paddedConstant, offset));
+        setWord(output, index + 3 * Long.BYTES, edge.fourthWord);
+        if (edge.length > Edge.HEAD_BYTES) {
+            System.arraycopy(edge.paddedConstant, 0, output, index, edge.length);
         }
     }
 
@@ -141,10 +207,12 @@ public final class TemplateDecoder {
         if (length > symbolCount - symbolIndex) {
             return false;
         }
-        for (int offset = 0; offset < length; offset += Long.BYTES) {
+        int offset = 0;
+        do {
             long digits = getWord(symbols, symbolIndex + offset);
             setWord(output, index + offset, kind == Edge.Kind.HEX ? Words.formatHex(digits) : digits + DECIMAL_BASE);
-        }
+            offset += Long.BYTES;
+        } while (Integer.compareUnsigned(offset, length) < 0); // A signed comparison would get the loop unrolled.
         symbolIndex += length;
         return true;
     }

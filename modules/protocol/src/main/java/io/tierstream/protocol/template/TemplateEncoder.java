@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * u8 or u16  textLength; the first bit is set if it has 15 bits
  * the bytes of all TEXT fields
- * n bytes, whose low halves are the first n symbols, and whose high halves are the rest, and a 0 if their number is odd
+ * n bytes, whose low halves are the first n buffer, and whose high halves are the rest, and a 0 if their number is odd
  * </pre>
  *
  * Both directions thus work on a byte for each symbol, and convert between that and this layout a word at a time.
@@ -34,24 +34,27 @@ public final class TemplateEncoder {
     private static final long QUOTES = ONES * '"';
 
     /** Room for the words that one step reads or writes beyond its data. */
-    private static final int PADDING_BYTES = 64;
+    private static final int PADDING_BYTES = Templates.MAX_CONSTANT_BYTES + 64;
 
     private final int maxValueBytes;
-    private final byte[] input;
-    private final byte[] symbols;
+
+    /** The value, and then its symbols. One array needs fewer registers than two. */
+    private final byte[] buffer;
+
+    private final int firstSymbolIndex;
     private final byte[] text;
     private final Choice lastChoice = new Choice();
     private int inputIndex;
-    private int symbolCount;
+    private int symbolIndex;
     private int textLength;
 
     /** {@code maxValueBytes} is at most 32,767. */
     public TemplateEncoder(int maxValueBytes) {
         this.maxValueBytes = maxValueBytes;
-        input = new byte[maxValueBytes + PADDING_BYTES];
         text = new byte[maxValueBytes + PADDING_BYTES];
+        firstSymbolIndex = maxValueBytes + PADDING_BYTES;
         // A step with a constant of one byte and an empty field can have four symbols.
-        symbols = new byte[4 * maxValueBytes + PADDING_BYTES];
+        buffer = new byte[firstSymbolIndex + 4 * maxValueBytes + PADDING_BYTES];
     }
 
     /**
@@ -64,26 +67,27 @@ public final class TemplateEncoder {
         if (value.length > maxValueBytes) {
             return -1;
         }
-        System.arraycopy(value, 0, input, 0, value.length);
-        setWord(input, value.length, QUOTES); // Ends the scan of any field.
+        System.arraycopy(value, 0, buffer, 0, value.length);
+        setWord(buffer, value.length, QUOTES); // Ends the scan of any field.
         if (!findPath(templates, value.length)) {
             return -1;
         }
         int textIndex = outputIndex + (textLength <= MAX_SHORT_TEXT_LENGTH ? 1 : 2);
         int symbolsIndex = textIndex + textLength;
-        int halfCount = (symbolCount + 1) >>> 1;
+        int halfCount = (symbolIndex - firstSymbolIndex + 1) >>> 1;
         int length = symbolsIndex + halfCount - outputIndex;
         if (length + Long.BYTES > capacity) {
             return -1;
         }
         output[outputIndex] = (byte) (0x80 | textLength >>> Byte.SIZE);
         output[textIndex - 1] = (byte) textLength;
-        System.arraycopy(text, 0, output, textIndex, textLength);
-        byte[] symbols = this.symbols;
-        symbols[symbolCount] = 0;
+        if (textLength > 0) {
+            System.arraycopy(text, 0, output, textIndex, textLength);
+        }
+        buffer[symbolIndex] = 0;
         for (int index = 0; index < halfCount; index += Long.BYTES) {
-            long lowHalves = getWord(symbols, index) & LOW_NIBBLES;
-            long highHalves = getWord(symbols, halfCount + index) & LOW_NIBBLES;
+            long lowHalves = getWord(buffer, firstSymbolIndex + index) & LOW_NIBBLES;
+            long highHalves = getWord(buffer, firstSymbolIndex + halfCount + index) & LOW_NIBBLES;
             setWord(output, symbolsIndex + index, lowHalves | highHalves << 4);
         }
         return length;
@@ -94,92 +98,108 @@ public final class TemplateEncoder {
      * keeps the time linear.
      */
     private boolean findPath(Templates templates, int valueLength) {
-        Edge[] candidates = templates.firstEdges;
-        int selector = 0;
+        State state = templates.states[0];
         inputIndex = 0;
-        symbolCount = 0;
+        symbolIndex = firstSymbolIndex;
         textLength = 0;
-        lastChoice.candidates = null;
+        lastChoice.candidates = 0;
+        int candidates = state.findCandidates(buffer, inputIndex);
         while (true) {
-            Edge edge = candidates[selector++];
+            if (candidates == 0) {
+                candidates = lastChoice.candidates;
+                if (candidates == 0) {
+                    return false;
+                }
+                lastChoice.candidates = 0;
+                state = templates.states[lastChoice.state];
+                inputIndex = lastChoice.inputIndex;
+                symbolIndex = lastChoice.symbolIndex;
+                textLength = lastChoice.textLength;
+            }
+            int selector = Integer.numberOfTrailingZeros(candidates);
+            candidates &= candidates - 1;
+            Edge edge = state.edges[selector];
             int startIndex = inputIndex;
-            int startSymbolCount = symbolCount;
+            int startSymbolIndex = symbolIndex;
             int startTextLength = textLength;
             int fieldIndex = startIndex + edge.length;
-            if (fieldIndex <= valueLength && matchesConstant(edge, input, startIndex)) {
-                if (candidates.length > 1) {
-                    symbolCount = writeNumber(symbols, symbolCount, selector - 1);
+            if (fieldIndex <= valueLength && matchesConstant(edge, buffer, startIndex)) {
+                if (state.edges.length > 1) {
+                    symbolIndex = writeNumber(buffer, symbolIndex, selector);
                 }
                 if (edge.kind == Edge.Kind.END && fieldIndex == valueLength) {
                     return true;
                 }
                 int fieldLength = writeField(edge.kind, fieldIndex);
                 if (fieldLength >= 0) {
-                    if (selector < candidates.length) {
-                        lastChoice.save(candidates, selector, startIndex, startSymbolCount, startTextLength);
+                    if (candidates != 0) {
+                        lastChoice.save(edge.getSourceState(), candidates, startIndex, startSymbolIndex, startTextLength);
                     }
                     inputIndex = fieldIndex + fieldLength;
-                    candidates = writeShortNumbers(edge, valueLength).successors;
-                    selector = 0;
-                    continue;
+                    state = (edge.nextNumber == null ? edge : writeNumbers(edge, valueLength)).target;
+                    candidates = state.findCandidates(buffer, inputIndex);
+                } else {
+                    symbolIndex = startSymbolIndex;
                 }
-                symbolCount = startSymbolCount;
-            }
-            if (selector == candidates.length) {
-                candidates = lastChoice.candidates;
-                if (candidates == null) {
-                    return false;
-                }
-                lastChoice.candidates = null;
-                selector = lastChoice.selector;
-                inputIndex = lastChoice.inputIndex;
-                symbolCount = lastChoice.symbolCount;
-                textLength = lastChoice.textLength;
             }
         }
     }
 
-    /** Takes the steps after {@code previous} that have no choice and at most seven digits, and returns the last edge taken. */
-    private Edge writeShortNumbers(Edge previous, int valueLength) {
-        byte[] input = this.input;
-        byte[] symbols = this.symbols;
+    /** Takes the steps after {@code previous} that have no choice and a length of one symbol, and returns the last edge taken. */
+    private Edge writeNumbers(Edge previous, int valueLength) {
+        byte[] buffer = this.buffer;
         int index = inputIndex;
-        int symbolIndex = symbolCount;
+        int nextSymbol = symbolIndex;
         Edge last = previous;
         for (Edge next = last.nextNumber; next != null; next = next.nextNumber) {
             int fieldIndex = index + next.length;
-            long digits = getWord(input, fieldIndex) - DECIMAL_BASE;
-            int digitCount = countZeroBytes(digits & ~LOW_NIBBLES);
-            if (fieldIndex > valueLength
-                    || digitCount == 0
-                    || digitCount == Long.BYTES
-                    || !matchesHead(next, input, index)) {
+            if (fieldIndex > valueLength || !matchesHead(next, buffer, index)) {
                 break;
             }
-            setWord(symbols, symbolIndex, digits << Byte.SIZE | digitCount);
-            symbolIndex += 1 + digitCount;
+            long digits = getWord(buffer, fieldIndex) - DECIMAL_BASE;
+            long others = digits & ~LOW_NIBBLES;
+            int digitCount;
+            if (others != 0) {
+                digitCount = countZeroBytes(others);
+                if (digitCount == 0) {
+                    break;
+                }
+                setWord(buffer, nextSymbol, digits << Byte.SIZE | digitCount);
+            } else {
+                long laterDigits = getWord(buffer, fieldIndex + Long.BYTES) - DECIMAL_BASE;
+                digitCount = Long.BYTES + countZeroBytes(laterDigits & ~LOW_NIBBLES);
+                if (digitCount >= ESCAPE) {
+                    break;
+                }
+                setWord(buffer, nextSymbol, digits << Byte.SIZE | digitCount);
+                setWord(buffer, nextSymbol + Long.BYTES, laterDigits << Byte.SIZE | digits >>> (Long.SIZE - Byte.SIZE));
+            }
+            nextSymbol += 1 + digitCount;
             index = fieldIndex + digitCount;
             last = next;
         }
         inputIndex = index;
-        symbolCount = symbolIndex;
+        symbolIndex = nextSymbol;
         return last;
     }
 
-    private static boolean matchesConstant(Edge edge, byte[] input, int index) {
-        return matchesHead(edge, input, index) && (edge.length <= Edge.HEAD_BYTES || matchesTail(edge, input, index));
+    private static boolean matchesConstant(Edge edge, byte[] buffer, int index) {
+        return matchesHead(edge, buffer, index) && (edge.length <= Edge.HEAD_BYTES || matchesTail(edge, buffer, index));
     }
 
-    private static boolean matchesHead(Edge edge, byte[] input, int index) {
-        long difference = ((getWord(input, index) ^ edge.firstWord) & edge.firstMask)
-                | ((getWord(input, index + Long.BYTES) ^ edge.secondWord) & edge.secondMask)
-                | ((getWord(input, index + 2 * Long.BYTES) ^ edge.thirdWord) & edge.thirdMask);
+    private static boolean matchesHead(Edge edge, byte[] buffer, int index) {
+        long difference = ((getWord(buffer, index) & edge.firstMask) ^ edge.firstWord)
+                | ((getWord(buffer, index + Long.BYTES) & edge.secondMask) ^ edge.secondWord);
+        if (edge.length > 2 * Long.BYTES) {
+            difference |= ((getWord(buffer, index + 2 * Long.BYTES) & edge.thirdMask) ^ edge.thirdWord)
+                    | ((getWord(buffer, index + 3 * Long.BYTES) & edge.fourthMask) ^ edge.fourthWord);
+        }
         return difference == 0;
     }
 
-    private static boolean matchesTail(Edge edge, byte[] input, int index) {
+    private static boolean matchesTail(Edge edge, byte[] buffer, int index) {
         for (int offset = edge.length - Long.BYTES; offset > Edge.HEAD_BYTES - Long.BYTES; offset -= Long.BYTES) {
-            if (getWord(input, index + offset) != getWord(edge.paddedConstant, offset)) {
+            if (getWord(buffer, index + offset) != getWord(edge.paddedConstant, offset)) {
                 return false;
             }
         }
@@ -202,8 +222,8 @@ public final class TemplateEncoder {
         int length = 0;
         int count;
         do {
-            long digits = getWord(input, index + length) - DECIMAL_BASE;
-            setWord(symbols, symbolCount + 1 + length, digits);
+            long digits = getWord(buffer, index + length) - DECIMAL_BASE;
+            setWord(buffer, symbolIndex + 1 + length, digits);
             count = countZeroBytes(digits & ~LOW_NIBBLES);
             length += count;
         } while (count == Long.BYTES);
@@ -214,9 +234,9 @@ public final class TemplateEncoder {
         int length = 0;
         int count;
         do {
-            long characters = getWord(input, index + length);
+            long characters = getWord(buffer, index + length);
             long digits = Words.parseHex(characters);
-            setWord(symbols, symbolCount + 1 + length, digits);
+            setWord(buffer, symbolIndex + 1 + length, digits);
             count = countZeroBytes(Words.formatHex(digits) ^ characters);
             length += count;
         } while (count == Long.BYTES);
@@ -227,61 +247,61 @@ public final class TemplateEncoder {
     private int finishDigits(int length) {
         if (length >= ESCAPE) {
             int groupCount = (Integer.SIZE - Integer.numberOfLeadingZeros((length - ESCAPE) | 1) + 2) / 3;
-            System.arraycopy(symbols, symbolCount + 1, symbols, symbolCount + 1 + groupCount, length);
+            System.arraycopy(buffer, symbolIndex + 1, buffer, symbolIndex + 1 + groupCount, length);
         }
-        symbolCount = writeNumber(symbols, symbolCount, length) + length;
+        symbolIndex = writeNumber(buffer, symbolIndex, length) + length;
         return length == 0 ? -1 : length;
     }
 
     private int writeText(int index) {
         int length = 0;
         while (true) {
-            long word = getWord(input, index + length);
+            long word = getWord(buffer, index + length);
             setWord(text, textLength + length, word);
             int count = countZeroBytes(Words.markFirst(word, '"') | Words.markFirst(word, '\\'));
             length += count;
             if (count < Long.BYTES) {
-                if (input[index + length] == '"') {
+                if (buffer[index + length] == '"') {
                     break;
                 }
-                text[textLength + length + 1] = input[index + length + 1];
+                text[textLength + length + 1] = buffer[index + length + 1];
                 length += 2;
             }
         }
-        symbolCount = writeNumber(symbols, symbolCount, length);
+        symbolIndex = writeNumber(buffer, symbolIndex, length);
         textLength += length;
         return length;
     }
 
     /** Returns the index after the number. */
-    private static int writeNumber(byte[] symbols, int index, int number) {
+    private static int writeNumber(byte[] buffer, int index, int number) {
         if (number < ESCAPE) {
-            symbols[index] = (byte) number;
+            buffer[index] = (byte) number;
             return index + 1;
         }
         int endIndex = index;
-        symbols[endIndex++] = ESCAPE;
+        buffer[endIndex++] = ESCAPE;
         int rest = number - ESCAPE;
         for (; rest > 7; rest >>>= 3) {
-            symbols[endIndex++] = (byte) (8 | (rest & 7));
+            buffer[endIndex++] = (byte) (8 | (rest & 7));
         }
-        symbols[endIndex++] = (byte) rest;
+        buffer[endIndex++] = (byte) rest;
         return endIndex;
     }
 
-    /** The next alternative in the last state that had an untried edge. */
+    /** The last state that had an untried candidate. */
     private static final class Choice {
-        Edge @Nullable [] candidates;
-        int selector;
+        int state;
+        int candidates;
         int inputIndex;
-        int symbolCount;
+        int symbolIndex;
         int textLength;
 
-        void save(Edge[] candidates, int selector, int inputIndex, int symbolCount, int textLength) {
+        void save(int state, int candidates, int inputIndex, int symbolIndex, int textLength) {
+            this.state = state;
             this.candidates = candidates;
-            this.selector = selector;
             this.inputIndex = inputIndex;
-            this.symbolCount = symbolCount;
+            this.symbolIndex = symbolIndex;
             this.textLength = textLength;
         }
     }

@@ -24,7 +24,7 @@ import java.util.Map;
  * </pre>
  */
 public final class Templates {
-    /** Bounds the comparisons that a byte of a value can cost. */
+    /** Bounds the comparisons that a byte of a value can cost. {@link State} has a bit of an int for each. */
     public static final int MAX_EDGES_PER_STATE = 32;
 
     public static final int MAX_CONSTANT_BYTES = 255;
@@ -34,19 +34,18 @@ public final class Templates {
     private static final List<Edge.Kind> KINDS = List.of(Edge.Kind.values());
 
     private final List<Edge> edges = new ArrayList<>();
-    final Edge[] firstEdges;
+    final State[] states;
 
-    private Templates(List<List<Transition>> states) {
-        var edgesByState = new Edge[states.size()][];
-        for (int state = 0; state < states.size(); state++) {
+    private Templates(List<List<Transition>> transitionsByState) {
+        states = new State[transitionsByState.size()];
+        for (int state = 0; state < states.length; state++) {
             int firstIndex = edges.size();
-            for (Transition transition : states.get(state)) {
+            for (Transition transition : transitionsByState.get(state)) {
                 edges.add(new Edge(edges.size(), state, transition));
             }
-            edgesByState[state] = edges.subList(firstIndex, edges.size()).toArray(Edge[]::new);
+            states[state] = new State(edges.subList(firstIndex, edges.size()).toArray(Edge[]::new));
         }
-        edges.forEach(edge -> edge.setSuccessors(edgesByState[edge.getTargetState()]));
-        firstEdges = edgesByState[0];
+        edges.forEach(edge -> edge.setTarget(states[edge.getTargetState()]));
     }
 
     /** Returns whether {@code dictionary} claims to be templates, which a zstd dictionary never does. */

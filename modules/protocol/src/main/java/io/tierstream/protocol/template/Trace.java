@@ -35,8 +35,4 @@ public final class Trace {
     public int getEndOffset(int step) {
         return steps[step] & 0xffff;
     }
-
-    public void clear() {
-        stepCount = 0;
-    }
 }
