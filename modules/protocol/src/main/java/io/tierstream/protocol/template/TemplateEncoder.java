@@ -7,8 +7,6 @@ import static io.tierstream.protocol.template.Words.countZeroBytes;
 import static io.tierstream.protocol.template.Words.getWord;
 import static io.tierstream.protocol.template.Words.setWord;
 
-import org.jspecify.annotations.Nullable;
-
 /**
  * Encodes a value as a path through {@link Templates}. Allocates nothing. Not thread-safe.
  *
@@ -133,7 +131,8 @@ public final class TemplateEncoder {
                 int fieldLength = writeField(edge.kind, fieldIndex);
                 if (fieldLength >= 0) {
                     if (candidates != 0) {
-                        lastChoice.save(edge.getSourceState(), candidates, startIndex, startSymbolIndex, startTextLength);
+                        lastChoice.save(
+                                edge.getSourceState(), candidates, startIndex, startSymbolIndex, startTextLength);
                     }
                     inputIndex = fieldIndex + fieldLength;
                     state = (edge.nextNumber == null ? edge : writeNumbers(edge, valueLength)).target;
