@@ -29,6 +29,11 @@ final class BlockBuffer {
         return view;
     }
 
+    /** Like {@link #getView}, for the accessors that take a {@code ByteBuf}. */
+    ByteBuf getFlatView() {
+        return flatView;
+    }
+
     /** Returns the length of the block's records with plain values. */
     int computeRecordBytes(int blockIndex) {
         return dictionaries.length == 0

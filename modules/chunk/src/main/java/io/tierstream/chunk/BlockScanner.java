@@ -43,6 +43,11 @@ public final class BlockScanner {
         }
         var blocks = new BlockBuffer(buffer, dictionariesBySlot);
         pendingRanges.add(new Range(blocks, startIndex, endIndex));
+        if (blocks.mayHavePackedValues()) {
+            prefetcher.loadBytes(blocks.getView(), startIndex, endIndex);
+            flush();
+            return;
+        }
         prefetcher.addRange(blocks.getView(), startIndex, endIndex);
         if (prefetcher.isGroupFull()) {
             flush();

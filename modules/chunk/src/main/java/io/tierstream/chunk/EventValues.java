@@ -1,8 +1,7 @@
 package io.tierstream.chunk;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.tierstream.protocol.codec.FlatBuffer;
+import io.tierstream.chunk.transcoding.TemplateTranscoder;
 import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
@@ -21,19 +20,22 @@ final class EventValues implements AutoCloseable {
     /** The space that {@link #copyValue} needs after a value. */
     static final int PADDING_BYTES = PackedValue.OUTPUT_PADDING_BYTES;
 
+    /** It also pads the packed values for {@link TemplateTranscoder}. The hardware loads the rest of a longer one. */
+    private static final int PREFETCHED_FRAME_BYTES = 4 * Prefetcher.CACHE_LINE_BYTES;
+
     private static final int NULL_LENGTH = -1;
     private static final int NOT_PACKED = -1;
 
     private final PackedValue.Decompressor decompressor = PackedValue.openDecompressor();
 
-    private ByteBuf packedFlatView = Unpooled.EMPTY_BUFFER;
-    private ByteBuffer packedView = ByteBuffer.allocate(0);
+    private byte[] packedValues = {};
 
     // Indexed by event, in append order.
     private BlockBuffer[] buffers = {};
     private int[] byteIndexes = {};
     private int[] packedIndexes = {};
     private int[] plainLengths = {};
+    private int[] templateFrameLengths = {};
     private Bytes[] dictionaries = {};
 
     /** The index of each row's event. */
@@ -54,41 +56,36 @@ final class EventValues implements AutoCloseable {
             byteIndexes = new int[rowOrder.length];
             packedIndexes = new int[rowOrder.length];
             plainLengths = new int[rowOrder.length];
+            templateFrameLengths = new int[rowOrder.length];
             dictionaries = new Bytes[rowOrder.length];
         }
         eventIndexes = rowOrder;
         rowCount = input.getEventCount();
         usedCount = Math.max(usedCount, rowCount);
         packedBytes = 0;
-        if (packedView.capacity() < input.getPackedBlockBytes()) {
-            packedView = ByteBuffer.allocateDirect(2 * Integer.highestOneBit(input.getPackedBlockBytes()));
-            packedFlatView = FlatBuffer.borrowView(Unpooled.wrappedBuffer(packedView));
+        if (packedValues.length < input.getPackedBlockBytes() + PREFETCHED_FRAME_BYTES) {
+            packedValues = new byte[input.getPackedBlockBytes() / 4 * 5 + 2 * PREFETCHED_FRAME_BYTES];
         }
     }
 
     void setValue(int eventIndex, BlockBuffer buffer, EventRecord.Cursor record) {
-        int storedLength = record.getEndIndex() - record.getValueIndex();
+        int valueIndex = record.getValueIndex();
+        int storedLength = record.getEndIndex() - valueIndex;
         buffers[eventIndex] = buffer;
-        byteIndexes[eventIndex] = record.getValueIndex();
+        byteIndexes[eventIndex] = valueIndex;
         if (record.isValuePacked()) {
-            packedView.put(packedBytes, buffer.getView(), record.getValueIndex(), storedLength);
+            ByteBuf view = buffer.getFlatView();
+            buffer.getView().get(valueIndex, packedValues, packedBytes, storedLength);
             packedIndexes[eventIndex] = packedBytes;
             packedBytes += storedLength;
+            plainLengths[eventIndex] = PackedValue.getPlainLength(view, valueIndex);
+            dictionaries[eventIndex] = buffer.getDictionary(PackedValue.getSlot(view, valueIndex));
+            templateFrameLengths[eventIndex] =
+                    PackedValue.isTemplateFrame(view, valueIndex) ? PackedValue.getFrameLength(view, valueIndex) : 0;
         } else {
             packedIndexes[eventIndex] = NOT_PACKED;
             plainLengths[eventIndex] = record.isValueNull() ? NULL_LENGTH : storedLength;
-        }
-    }
-
-    /** Follows the last {@link #setValue}. Reading each header directly after its copy would wait for that. */
-    void readPackedHeaders() {
-        for (int eventIndex = 0; packedBytes > 0 && eventIndex < rowCount; eventIndex++) {
-            int index = packedIndexes[eventIndex];
-            if (index != NOT_PACKED) {
-                plainLengths[eventIndex] = PackedValue.getPlainLength(packedFlatView, index);
-                dictionaries[eventIndex] =
-                        buffers[eventIndex].getDictionary(PackedValue.getSlot(packedFlatView, index));
-            }
+            templateFrameLengths[eventIndex] = 0;
         }
     }
 
@@ -100,7 +97,7 @@ final class EventValues implements AutoCloseable {
     }
 
     int getBufferBytes() {
-        return packedView.capacity();
+        return packedValues.length;
     }
 
     int getRowCount() {
@@ -157,8 +154,36 @@ final class EventValues implements AutoCloseable {
             return null;
         }
         decompressor.decodeValue(
-                dictionaries[eventIndex], packedFlatView, packedIndexes[eventIndex], output, outputIndex);
+                dictionaries[eventIndex], packedValues, packedIndexes[eventIndex], output, outputIndex);
         return decompressor.getTrace().getStepCount() == 0 ? null : decompressor.getTrace();
+    }
+
+    /** Loads the rows into the CPU cache, with overlapping misses. Returns whether each is empty or claims to be a frame of templates. */
+    boolean loadTemplateFrames(int startIndex, int endIndex) {
+        int sum = 0;
+        for (int rowIndex = startIndex; rowIndex < endIndex; rowIndex++) {
+            int eventIndex = eventIndexes[rowIndex];
+            if (templateFrameLengths[eventIndex] > 0) {
+                for (int offset = 0; offset < PREFETCHED_FRAME_BYTES; offset += Prefetcher.CACHE_LINE_BYTES) {
+                    sum += packedValues[packedIndexes[eventIndex] + offset];
+                }
+            } else if (plainLengths[eventIndex] > 0) {
+                return false;
+            }
+        }
+        prefetchedSum += sum;
+        return true;
+    }
+
+    /** Returns the result of {@link TemplateTranscoder#addRow} for a row that {@link #loadTemplateFrames} has accepted, and that is not empty. */
+    boolean transcodeValue(int rowIndex, TemplateTranscoder transcoder) {
+        int eventIndex = eventIndexes[rowIndex];
+        return transcoder.addRow(
+                dictionaries[eventIndex],
+                packedValues,
+                packedIndexes[eventIndex] + PackedValue.HEADER_BYTES,
+                templateFrameLengths[eventIndex],
+                plainLengths[eventIndex]);
     }
 
     /** Copies {@code length} bytes of a value that is not packed, after skipping {@code skippedLength}. */

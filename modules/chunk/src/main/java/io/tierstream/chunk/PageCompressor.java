@@ -3,12 +3,12 @@ package io.tierstream.chunk;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.netty.buffer.ByteBuf;
+import io.tierstream.chunk.transcoding.PageSequences;
+import io.tierstream.chunk.transcoding.TemplateTranscoder;
 import io.netty.buffer.Unpooled;
 import io.tierstream.compression.RowCompressor;
-import io.tierstream.compression.Sequences;
+import io.tierstream.compression.SequenceCompressor;
 import java.util.Arrays;
-import java.util.EnumSet;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +34,8 @@ final class PageCompressor implements AutoCloseable {
     private static final int MAX_PAGES_PER_TRIAL = 1024;
     private static final double RATIO_CHANGE_FACTOR = 1.4;
 
-    /** Traces need no search, and the sizes of two parsers differ by about this much from page to page. */
-    private static final double MAX_TRACES_FACTOR = 1.005;
+    /** Transcoding takes less than half of the time of any other parser, for which it may store this much more. */
+    private static final double MAX_TRANSCODING_FACTOR = 1.005;
 
     private final ByteBuf matchless = Unpooled.buffer(0);
     private final ByteBuf sample = Unpooled.buffer(0);
@@ -44,25 +44,25 @@ final class PageCompressor implements AutoCloseable {
     /** For short and for long inputs, since zstd allocates a context's memory again if it stays too large. */
     private final @Nullable ZstdCompressCtx[] contexts = new ZstdCompressCtx[2];
 
-    private @Nullable RowCompressor rowCompressor;
-    private final TraceMatcher matcher = new TraceMatcher();
+    private final SequenceCompressor sequenceCompressor = new SequenceCompressor();
+    private final RowCompressor rowCompressor = new RowCompressor(sequenceCompressor);
+    private final TemplateTranscoder transcoder = new TemplateTranscoder();
     private int pageCountSinceTrial = MAX_PAGES_PER_TRIAL;
     private double trialRatio;
     private boolean ratioChanged;
-    private boolean trialHadTraces;
+    private boolean trialHadTemplates;
+    private boolean transcodingPreferred;
+
+    /** For the pages that are not transcoded. */
     private Parser preferredParser = Parser.ZSTD_LEVEL_1;
 
-    /** The best parser of those that need no traces. */
-    private Parser fallbackParser = Parser.ZSTD_LEVEL_1;
-
-    /** The sources of a page's matches. Which of zstd's fast settings is best differs by 3 to 8% between real data sets. */
+    /** The searches for a page's matches. Which of zstd's fast settings is best differs by 3 to 8% between real data sets. */
     private enum Parser {
         ZSTD_LEVEL_1(1, 0),
         /** The minimum match length of level 1 for inputs that are longer than a page. */
         ZSTD_LONG_MATCHES(1, 7),
         ZSTD_LEVEL_2(2, 0),
-        ROW_SEARCH(0, 0),
-        TRACES(0, 0);
+        ROW_SEARCH(0, 0);
 
         private final int level;
 
@@ -109,56 +109,66 @@ final class PageCompressor implements AutoCloseable {
         return selectIfSmaller(compressWithZstd(input), inputLength);
     }
 
-    /** Appends {@code payload}, whose rows are in key order, to {@code input}, and does what {@link #tryCompress} does. */
+    /**
+     * Does what {@link #tryCompress} does for {@code input} followed by {@code payload}, whose rows are in key order. If the result is null,
+     * it has appended the payload to {@code input}, and otherwise it may have.
+     */
     @Nullable
     ByteBuf tryCompressRows(ByteBuf input, PagePayload payload) {
-        boolean large = payload.length() >= MIN_ROWS_PAGE_BYTES;
-        boolean changed = ratioChanged || (!trialHadTraces && payload.values().isAnyPacked());
-        boolean trial = large && ++pageCountSinceTrial >= (changed ? MIN_PAGES_PER_TRIAL : MAX_PAGES_PER_TRIAL);
-        List<Sequences> matches =
-                payload.unpackTo(input, trial || (large && preferredParser == Parser.TRACES) ? matcher : null);
-        if (!large) {
+        if (payload.length() < MIN_ROWS_PAGE_BYTES) {
+            payload.unpackTo(input);
             return tryCompress(input);
         }
-        ByteBuf result = compressPage(input, trial ? runTrial(input, matches) : preferredParser, matches);
-        double ratio = (double) result.writerIndex() / input.writerIndex();
+        int pageLength = input.writerIndex() + payload.length();
+        boolean changed = ratioChanged || (!trialHadTemplates && payload.values().isAnyPacked());
+        boolean trial = ++pageCountSinceTrial >= (changed ? MIN_PAGES_PER_TRIAL : MAX_PAGES_PER_TRIAL);
+        PageSequences sequences = trial || transcodingPreferred ? payload.transcodeValues(input, transcoder) : null;
+        ByteBuf result = sequences == null ? null : compressSequences(sequences, pageLength);
+        if (trial || result == null) {
+            payload.unpackTo(input);
+            if (trial) {
+                runTrial(input, result == null ? 0 : result.writerIndex());
+            }
+            result = sequences != null && result != null && transcodingPreferred
+                    ? Objects.requireNonNull(compressSequences(sequences, pageLength))
+                    : compressPage(input, preferredParser);
+        }
+        double ratio = (double) result.writerIndex() / pageLength;
         trialRatio = trial ? ratio : trialRatio;
         ratioChanged = ratio > trialRatio * RATIO_CHANGE_FACTOR || ratio < trialRatio / RATIO_CHANGE_FACTOR;
-        return selectIfSmaller(result, input.writerIndex());
+        return selectIfSmaller(result, pageLength);
     }
 
-    private Parser runTrial(ByteBuf input, @Nullable List<Sequences> matches) {
+    /** {@code transcodedLength} is 0 if the page cannot be transcoded. */
+    private void runTrial(ByteBuf input, int transcodedLength) {
         int bestLength = Integer.MAX_VALUE;
-        for (Parser parser : EnumSet.range(Parser.ZSTD_LEVEL_1, Parser.ROW_SEARCH)) {
-            int length = compressPage(input, parser, null).writerIndex();
+        for (Parser parser : Parser.values()) {
+            int length = compressPage(input, parser).writerIndex();
             if (length < bestLength) {
                 bestLength = length;
-                fallbackParser = parser;
+                preferredParser = parser;
             }
         }
-        boolean tracesAreBest =
-                matches != null && compressWithMatches(input, matches).writerIndex() <= bestLength * MAX_TRACES_FACTOR;
-        preferredParser = tracesAreBest ? Parser.TRACES : fallbackParser;
-        trialHadTraces = matches != null;
+        trialHadTemplates = transcodedLength > 0;
+        transcodingPreferred = trialHadTemplates && transcodedLength <= bestLength * MAX_TRANSCODING_FACTOR;
         pageCountSinceTrial = 0;
-        return preferredParser;
     }
 
-    private ByteBuf compressPage(ByteBuf input, Parser parser, @Nullable List<Sequences> matches) {
-        return switch (parser) {
-            case TRACES ->
-                matches == null ? compressPage(input, fallbackParser, null) : compressWithMatches(input, matches);
-            case ROW_SEARCH -> compressWithMatches(input, null);
-            default -> compressWithZstd(input, parser);
-        };
+    private ByteBuf compressPage(ByteBuf input, Parser parser) {
+        return parser == Parser.ROW_SEARCH ? compressWithRowCompressor(input, true) : compressWithZstd(input, parser);
+    }
+
+    /** Returns null if that saves too little. */
+    private @Nullable ByteBuf compressSequences(PageSequences sequences, int pageLength) {
+        compressed.clear().ensureWritable((int) Zstd.compressBound(pageLength));
+        int length = sequences.compressTo(sequenceCompressor, compressed.array());
+        return length < 0 ? null : selectIfSmaller(compressed.writerIndex(length), pageLength);
     }
 
     @Override
     public void close() {
         Arrays.stream(contexts).filter(Objects::nonNull).forEach(ZstdCompressCtx::close);
-        if (rowCompressor != null) {
-            rowCompressor.close();
-        }
+        sequenceCompressor.close();
     }
 
     private static @Nullable ByteBuf selectIfSmaller(ByteBuf result, int inputLength) {
@@ -172,7 +182,7 @@ final class PageCompressor implements AutoCloseable {
 
     /** Like {@link #compressWithZstd}, for bytes of a small alphabet, whose matches may be chance and cost more than they save. */
     ByteBuf compressSymbols(ByteBuf input) {
-        matchless.clear().writeBytes(compressWithMatches(input, List.of()));
+        matchless.clear().writeBytes(compressWithRowCompressor(input, false));
         return compressWithZstd(input).writerIndex() < matchless.writerIndex() ? compressed : matchless;
     }
 
@@ -187,12 +197,9 @@ final class PageCompressor implements AutoCloseable {
                 context.compressByteArray(compressed.array(), 0, compressed.capacity(), input.array(), 0, inputLength));
     }
 
-    private ByteBuf compressWithMatches(ByteBuf input, @Nullable List<Sequences> matches) {
-        if (rowCompressor == null) {
-            rowCompressor = new RowCompressor();
-        }
+    private ByteBuf compressWithRowCompressor(ByteBuf input, boolean searching) {
         compressed.clear().ensureWritable((int) Zstd.compressBound(input.writerIndex()));
         return compressed.writerIndex(
-                rowCompressor.compressBytes(input.array(), input.writerIndex(), matches, compressed.array()));
+                rowCompressor.compressBytes(input.array(), input.writerIndex(), searching, compressed.array()));
     }
 }

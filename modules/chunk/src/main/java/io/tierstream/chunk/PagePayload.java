@@ -1,10 +1,9 @@
 package io.tierstream.chunk;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.compression.Sequences;
-import io.tierstream.protocol.template.Trace;
+import io.tierstream.chunk.transcoding.PageSequences;
+import io.tierstream.chunk.transcoding.TemplateTranscoder;
 import java.nio.ByteBuffer;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,26 +23,33 @@ record PagePayload(EventValues values, int startIndex, int endIndex, int length)
         return new PagePayload(values, startIndex, endIndex, length);
     }
 
-    /** Appends the plain values to a heap buffer. Returns their matches if there is a {@code matcher} and every value has a trace. */
-    @Nullable
-    List<Sequences> unpackTo(ByteBuf output, @Nullable TraceMatcher matcher) {
+    /** Appends the plain values to a heap buffer. */
+    void unpackTo(ByteBuf output) {
         byte[] page = output.ensureWritable(length + EventValues.PADDING_BYTES).array();
         int pageIndex = output.writerIndex();
-        TraceMatcher activeMatcher = matcher == null ? null : matcher.startPage();
         for (int rowIndex = startIndex; rowIndex < endIndex; rowIndex++) {
-            int valueLength = values.getLength(rowIndex);
-            if (valueLength > 0) {
-                Trace trace = values.copyValue(rowIndex, page, pageIndex);
-                if (trace == null) {
-                    activeMatcher = null;
-                } else if (activeMatcher != null) {
-                    activeMatcher.addRow(trace, page, pageIndex);
-                }
-                pageIndex += valueLength;
+            if (values.getLength(rowIndex) > 0) {
+                values.copyValue(rowIndex, page, pageIndex);
+                pageIndex += values.getLength(rowIndex);
             }
         }
         output.writerIndex(pageIndex);
-        return activeMatcher == null ? null : activeMatcher.finishPage(pageIndex);
+    }
+
+    /** Converts a page of the heap buffer {@code prefix} and the values. Returns null unless each that is not empty is a valid frame of templates. */
+    @Nullable
+    PageSequences transcodeValues(ByteBuf prefix, TemplateTranscoder transcoder) {
+        if (!values.loadTemplateFrames(startIndex, endIndex)) {
+            return null;
+        }
+        transcoder.startPage(
+                prefix.ensureWritable(TemplateTranscoder.PADDING_BYTES).array(), prefix.writerIndex(), prefix.writerIndex() + length);
+        for (int rowIndex = startIndex; rowIndex < endIndex; rowIndex++) {
+            if (values.getLength(rowIndex) > 0 && !values.transcodeValue(rowIndex, transcoder)) {
+                return null;
+            }
+        }
+        return transcoder.finishPage();
     }
 
     /** Appends the values, none of which is packed. */

@@ -65,25 +65,26 @@ final class PageWriter {
     }
 
     void writeDataPage(DataPageHeaderV2 dataHeader, ByteBuf levels, ByteBuf body) {
-        writeEncodedPage(dataHeader, levels, body, compressor.tryCompress(body));
+        writeEncodedPage(dataHeader, levels, body, body.writerIndex(), compressor.tryCompress(body));
     }
 
     private void writeEncodedPage(
-            DataPageHeaderV2 dataHeader, ByteBuf levels, ByteBuf body, @Nullable ByteBuf compressedBody) {
+            DataPageHeaderV2 dataHeader, ByteBuf levels, ByteBuf body, int bodyLength, @Nullable ByteBuf compressedBody) {
         ByteBuf storedBody = compressedBody == null ? body : compressedBody;
         PageHeader header = beginDataPage(
                 dataHeader.setIs_compressed(compressedBody != null),
-                levels.writerIndex() + body.writerIndex(),
+                levels.writerIndex() + bodyLength,
                 levels.writerIndex() + storedBody.writerIndex());
         writeBufferedPage(header, levels, storedBody);
     }
 
     /** Writes a page whose values are {@code body} followed by {@code payload}. It may append to {@code body}. */
     void writeDataPage(DataPageHeaderV2 dataHeader, ByteBuf levels, ByteBuf body, PagePayload payload) {
+        int bodyLength = body.writerIndex() + payload.length();
         if (previousPageCompressed || !compressor.isIncompressible(payload)) {
-            writeEncodedPage(dataHeader, levels, body, compressor.tryCompressRows(body, payload));
+            writeEncodedPage(dataHeader, levels, body, bodyLength, compressor.tryCompressRows(body, payload));
         } else {
-            int length = levels.writerIndex() + body.writerIndex() + payload.length();
+            int length = levels.writerIndex() + bodyLength;
             writeUnbufferedPage(
                     beginDataPage(dataHeader.setIs_compressed(false), length, length), levels, body, payload);
         }

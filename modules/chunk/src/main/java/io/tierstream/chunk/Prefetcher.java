@@ -15,7 +15,7 @@ final class Prefetcher {
     /** The headers of a group's items must stay in the level 2 cache, and their pages in the TLB. */
     private static final int MAX_GROUP_BYTES = 2 << 20;
 
-    private static final int CACHE_LINE_BYTES = 64;
+    static final int CACHE_LINE_BYTES = 64;
 
     private final LengthReader lengthReader;
     private final int headerBytes;
@@ -50,6 +50,15 @@ final class Prefetcher {
         indexes[rangeCount] = startIndex;
         endIndexes[rangeCount++] = endIndex;
         groupBytes += endIndex - startIndex;
+    }
+
+    /** Loads every byte of a range, which is faster than following its items if those are short. */
+    void loadBytes(ByteBuffer buffer, int startIndex, int endIndex) {
+        int loadedSum = 0;
+        for (int index = startIndex; index < endIndex; index += CACHE_LINE_BYTES) {
+            loadedSum += buffer.get(index);
+        }
+        sum += loadedSum;
     }
 
     /** Loads the group and empties it. */

@@ -69,7 +69,6 @@ final class SortedRows {
         anyEventTime = false;
         anyHeaders = false;
         scanBlocks(input);
-        values.readPackedHeaders();
         sortEvents();
         keyOrder = !isAppendOrderSmaller();
         if (!keyOrder) {
@@ -161,11 +160,14 @@ final class SortedRows {
     }
 
     /** Loads the record headers of a group of blocks, and returns the number of the block that follows it. */
+    @SuppressWarnings("ReferenceEquality")
     private static int prefetchBlocks(Prefetcher prefetcher, SliceInput input, int firstNumber) {
         int number = firstNumber;
         for (; number < input.getBlockCount() && !prefetcher.isGroupFull(); number++) {
             BlockBuffer buffer = input.getBuffer(number);
-            buffer.checkAccessible();
+            if (number == 0 || buffer != input.getBuffer(number - 1)) {
+                buffer.checkAccessible();
+            }
             prefetcher.addRange(buffer.getView(), input.getRecordsIndex(number), input.getEndIndex(number));
         }
         prefetcher.loadGroup();

@@ -6,8 +6,9 @@ import com.github.luben.zstd.Zstd;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tierstream.compression.RowCompressor;
-import io.tierstream.compression.Sequences;
+import io.tierstream.chunk.transcoding.PageSequences;
+import io.tierstream.chunk.transcoding.TemplateTranscoder;
+import io.tierstream.compression.SequenceCompressor;
 import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
@@ -91,7 +92,7 @@ class PackedInputTest {
     }
 
     @Property(tries = 20, seed = "2")
-    void makesValidFramesOfSeveralBlocksFromTraces(@ForAll long seed) {
+    void makesValidFramesOfSeveralBlocksFromTemplateFrames(@ForAll long seed) {
         var random = new Random(seed);
         var generator = new JsonGenerator(random, 0);
         Bytes[] dictionaries = {trainTemplates(generator), trainTemplates(generator)};
@@ -104,13 +105,12 @@ class PackedInputTest {
 
         try (var values = new EventValues();
                 var pageCompressor = new PageCompressor();
-                var compressor = new RowCompressor()) {
+                var compressor = new SequenceCompressor()) {
             new SortedRows(values, pageCompressor).loadSlice(packValues(fixture, dictionaries, index -> index / 7 % 2));
-            ByteBuf page = Unpooled.buffer();
-            List<Sequences> matches =
-                    new PagePayload(values, 0, values.getRowCount(), length).unpackTo(page, new TraceMatcher());
-            assertThat(matches).isNotNull();
-            frame = Arrays.copyOf(frame, compressor.compressBytes(page.array(), length, matches, frame));
+            PageSequences sequences = new PagePayload(values, 0, values.getRowCount(), length)
+                    .transcodeValues(Unpooled.buffer(), new TemplateTranscoder());
+            assertThat(sequences).isNotNull();
+            frame = Arrays.copyOf(frame, sequences.compressTo(compressor, frame));
         }
 
         assertThat(Zstd.decompress(frame, length)).isEqualTo(ByteBufUtil.getBytes(expected));

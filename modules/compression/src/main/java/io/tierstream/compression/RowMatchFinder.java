@@ -13,9 +13,6 @@ import java.util.Arrays;
  * digits and costs two new offsets. It knows no format, and emits only matches that it has compared. Not thread-safe.
  */
 final class RowMatchFinder {
-    /** The largest block of the zstd format. */
-    static final int MAX_BLOCK_BYTES = 128 << 10;
-
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int MAX_CHANGED_FIELD_BYTES = MatchScanner.MAX_GAP_BYTES;
     private static final int MIN_RESUMED_MATCH_BYTES = MatchScanner.MIN_MATCH_BYTES;
@@ -33,31 +30,27 @@ final class RowMatchFinder {
 
     private static final int NO_MATCH = -1;
 
-    private final byte[] block = new byte[MAX_BLOCK_BYTES + MatchScanner.PADDING_BYTES];
+    private final byte[] block = new byte[Sequences.MAX_BLOCK_BYTES + MatchScanner.PADDING_BYTES];
     private final MatchScanner scanner = new MatchScanner(block);
-    private final Sequences sequences = new Sequences(MAX_BLOCK_BYTES / MIN_RESUMED_MATCH_BYTES + 1);
+    private final Sequences sequences;
     private final int[] indexesByHash = new int[1 << HASH_BITS];
 
     /** The offset of the latest match, or 0 before the first. */
     private int matchOffset;
 
-    /** Returns the array into which the caller copies the block. */
-    byte[] getBlock() {
-        return block;
+    RowMatchFinder(Sequences sequences) {
+        this.sequences = sequences;
     }
 
-    Sequences getSequences() {
-        return sequences;
-    }
-
-    /** Parses the first {@code length} bytes of the block. Returns the sequence count; the last one has only literals. */
-    int findSequences(int length) {
+    /** Adds the sequences of the block of {@code length} bytes at {@code inputIndex}. The last one has only literals. */
+    void findSequences(byte[] input, int inputIndex, int length) {
+        System.arraycopy(input, inputIndex, block, 0, length);
+        sequences.reserveSequences(length / MIN_RESUMED_MATCH_BYTES);
         Arrays.fill(indexesByHash, 0);
         matchOffset = 0;
         int searchEndIndex = length - Long.BYTES - MAX_CHANGED_FIELD_BYTES;
         int literalIndex = 0;
-        int hashedCount = 0;
-        sequences.clear();
+        int hashedCount = sequences.getCount();
         while (literalIndex < searchEndIndex) {
             int matchIndex = findShiftedMatch(literalIndex);
             if (matchIndex == NO_MATCH) {
@@ -72,7 +65,6 @@ final class RowMatchFinder {
             literalIndex = sequences.addMatches(literalIndex, matchOffset, scanner.getBoundaries(), boundaryCount);
         }
         sequences.addLastLiterals(length - literalIndex);
-        return sequences.getCount();
     }
 
     private void hashMatches(int firstNumber) {

@@ -12,15 +12,16 @@ class RowCompressorTest {
 
     @Test
     void writesFramesThatZstdDecodesToTheInput() {
-        try (var compressor = new RowCompressor()) {
+        try (var sequenceCompressor = new SequenceCompressor()) {
+            var compressor = new RowCompressor(sequenceCompressor);
             for (int trial = 0; trial < 3000; trial++) {
                 int length = trial % 50 == 0
-                        ? RowMatchFinder.MAX_BLOCK_BYTES * (1 + random.nextInt(3)) + random.nextInt(-30, 30)
+                        ? Sequences.MAX_BLOCK_BYTES * (1 + random.nextInt(3)) + random.nextInt(-30, 30)
                         : random.nextInt(1 << random.nextInt(15));
                 byte[] input = generateRows(length);
                 byte[] output = new byte[(int) Zstd.compressBound(length)];
 
-                int outputLength = compressor.compressBytes(input, length, null, output);
+                int outputLength = compressor.compressBytes(input, length, trial % 10 != 9, output);
 
                 assertThat(Arrays.mismatch(Zstd.decompress(Arrays.copyOf(output, outputLength), length), input))
                         .as("first differing index in trial=%d", trial)

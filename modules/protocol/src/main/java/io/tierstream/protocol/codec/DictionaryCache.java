@@ -9,7 +9,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A zstd context, or parsed templates, for each recent dictionary. Not thread-safe. */
-final class DictionaryCache<T> {
+public final class DictionaryCache<T> {
     private static final int CAPACITY = 16;
 
     /** The most recently used first. Different dictionaries differ early, so a search is faster than hashing one. */
@@ -24,14 +24,14 @@ final class DictionaryCache<T> {
         this(dictionary -> loadDictionary(factory.get(), dictionary, loader, closer), closer);
     }
 
-    DictionaryCache(Function<Bytes, T> factory, Consumer<T> closer) {
+    public DictionaryCache(Function<Bytes, T> factory, Consumer<T> closer) {
         this.factory = factory;
         this.closer = closer;
     }
 
     /** Returns a context that is valid until the next call, or throws what the loader throws. */
     @SuppressWarnings("ReferenceEquality")
-    T getContext(Bytes dictionary) {
+    public T getContext(Bytes dictionary) {
         int index = 0;
         while (index < entries.size() && !entries.get(index).dictionary.equals(dictionary)) {
             index++;

@@ -56,7 +56,7 @@ public final class PackedValue {
     /** Shorter matches are chance repeats of digits, which cost time and save nothing. */
     private static final int MIN_MATCH_BYTES = 6;
 
-    private static final int HEADER_BYTES = 5;
+    public static final int HEADER_BYTES = 5;
     private static final int TEMPLATE_FLAG = 0x8000;
     private static final int MAX_FRAME_BYTES = (int) Zstd.compressBound(MAX_PLAIN_BYTES);
     private static final ContextPool<Compressor> COMPRESSORS = new ContextPool<>(Compressor::new);
@@ -251,7 +251,7 @@ public final class PackedValue {
         return (array[index] & 0xff) << Byte.SIZE | (array[index + 1] & 0xff);
     }
 
-    private static int getFrameLength(ByteBuf buffer, int index) {
+    public static int getFrameLength(ByteBuf buffer, int index) {
         return Fields.getUnsignedShort(buffer, index + 3) & ~TEMPLATE_FLAG;
     }
 
@@ -263,7 +263,8 @@ public final class PackedValue {
         return new DictionaryCache<>(PackedValue::findTemplates, templates -> {});
     }
 
-    private static Optional<Templates> findTemplates(Bytes dictionary) {
+    /** Returns nothing for a dictionary of zstd, or for malformed templates. */
+    public static Optional<Templates> findTemplates(Bytes dictionary) {
         try {
             return Templates.isTemplates(dictionary) ? Optional.of(Templates.parse(dictionary)) : Optional.empty();
         } catch (TierstreamException exception) {

@@ -12,7 +12,7 @@ public final class Words {
     public static final long LOW_NIBBLES = ONES * 0x0f;
 
     /** Added to the symbols of a {@link Edge.Kind#DECIMAL} field, this gives its characters. */
-    static final long DECIMAL_BASE = ONES * '-';
+    public static final long DECIMAL_BASE = ONES * '-';
 
     private static final VarHandle VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
