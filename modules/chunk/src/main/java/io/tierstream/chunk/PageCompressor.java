@@ -3,9 +3,9 @@ package io.tierstream.chunk;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tierstream.chunk.transcoding.PageSequences;
 import io.tierstream.chunk.transcoding.TemplateTranscoder;
-import io.netty.buffer.Unpooled;
 import io.tierstream.compression.RowCompressor;
 import io.tierstream.compression.SequenceCompressor;
 import java.util.Arrays;
@@ -120,7 +120,8 @@ final class PageCompressor implements AutoCloseable {
             return tryCompress(input);
         }
         int pageLength = input.writerIndex() + payload.length();
-        boolean changed = ratioChanged || (!trialHadTemplates && payload.values().isAnyPacked());
+        boolean changed =
+                ratioChanged || (!trialHadTemplates && payload.values().isAnyPacked());
         boolean trial = ++pageCountSinceTrial >= (changed ? MIN_PAGES_PER_TRIAL : MAX_PAGES_PER_TRIAL);
         PageSequences sequences = trial || transcodingPreferred ? payload.transcodeValues(input, transcoder) : null;
         ByteBuf result = sequences == null ? null : compressSequences(sequences, pageLength);

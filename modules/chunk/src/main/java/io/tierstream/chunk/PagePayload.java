@@ -43,7 +43,9 @@ record PagePayload(EventValues values, int startIndex, int endIndex, int length)
             return null;
         }
         transcoder.startPage(
-                prefix.ensureWritable(TemplateTranscoder.PADDING_BYTES).array(), prefix.writerIndex(), prefix.writerIndex() + length);
+                prefix.ensureWritable(TemplateTranscoder.PADDING_BYTES).array(),
+                prefix.writerIndex(),
+                prefix.writerIndex() + length);
         for (int rowIndex = startIndex; rowIndex < endIndex; rowIndex++) {
             if (values.getLength(rowIndex) > 0 && !values.transcodeValue(rowIndex, transcoder)) {
                 return null;

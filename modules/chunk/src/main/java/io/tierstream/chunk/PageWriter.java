@@ -69,7 +69,11 @@ final class PageWriter {
     }
 
     private void writeEncodedPage(
-            DataPageHeaderV2 dataHeader, ByteBuf levels, ByteBuf body, int bodyLength, @Nullable ByteBuf compressedBody) {
+            DataPageHeaderV2 dataHeader,
+            ByteBuf levels,
+            ByteBuf body,
+            int bodyLength,
+            @Nullable ByteBuf compressedBody) {
         ByteBuf storedBody = compressedBody == null ? body : compressedBody;
         PageHeader header = beginDataPage(
                 dataHeader.setIs_compressed(compressedBody != null),

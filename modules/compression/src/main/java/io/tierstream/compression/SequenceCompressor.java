@@ -50,7 +50,13 @@ public final class SequenceCompressor implements AutoCloseable {
         long address = copyInput(sequences, sequenceCount, input, length, output.length);
         return copyOutput(
                 ZstdX.nZSTD_compressSequences(
-                        context, address + outputOffset, output.length, address, sequenceCount, address + inputOffset, length),
+                        context,
+                        address + outputOffset,
+                        output.length,
+                        address,
+                        sequenceCount,
+                        address + inputOffset,
+                        length),
                 output);
     }
 

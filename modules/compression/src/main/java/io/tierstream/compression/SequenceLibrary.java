@@ -28,7 +28,9 @@ final class SequenceLibrary {
                 loaded = Zstd.ZSTD_versionNumber() > 0;
             } finally {
                 try (Stream<Path> paths = Files.walk(directory)) {
-                    for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) { Files.delete(path); }
+                    for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                        Files.delete(path);
+                    }
                 }
             }
         } catch (IOException exception) {

@@ -34,7 +34,8 @@ final class EdgeRun {
     /** The runs that leave the last edge's target state. */
     EdgeRun[] successors = {};
 
-    // Where the last occurrence starts: in the plain page, after its choice in the page's symbols, and in the input's text.
+    // Where the last occurrence starts: in the plain page, after its choice in the page's symbols, and in the input's
+    // text.
     int pageIndex = NOT_TAKEN;
     int symbolIndex;
     int textIndex;
@@ -43,7 +44,8 @@ final class EdgeRun {
         firstKind = edges.get(0).getKind();
         firstHasField = firstKind != Edge.Kind.NONE && firstKind != Edge.Kind.END;
         constants = edges.stream()
-                .map(edge -> Arrays.copyOf(edge.getConstant(), edge.getConstantLength() + PageSequences.SHORT_FIELD_BYTES))
+                .map(edge ->
+                        Arrays.copyOf(edge.getConstant(), edge.getConstantLength() + PageSequences.SHORT_FIELD_BYTES))
                 .toArray(byte[][]::new);
         constantLengths = edges.stream().mapToInt(Edge::getConstantLength).toArray();
         comparisons = new int[INTS_PER_STEP * edges.size()];

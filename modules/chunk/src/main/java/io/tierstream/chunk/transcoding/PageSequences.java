@@ -103,7 +103,15 @@ public final class PageSequences {
      * @param earlierIndex that of the field which follows the earlier constant, and of which {@code comparableLength} characters exist
      */
     void addStep(
-            int offset, EdgeRun run, int step, Edge.Kind kind, byte[] source, int index, int length, int earlierIndex, int comparableLength) {
+            int offset,
+            EdgeRun run,
+            int step,
+            Edge.Kind kind,
+            byte[] source,
+            int index,
+            int length,
+            int earlierIndex,
+            int comparableLength) {
         int firstCount = countEqualBytes(source, index, earlierIndex);
         int secondCount = countEqualBytes(source, index + Long.BYTES, earlierIndex + Long.BYTES);
         int equalLength = Math.min(firstCount + (secondCount & -(firstCount >>> 3)), comparableLength);
@@ -157,7 +165,10 @@ public final class PageSequences {
     /** Extends the last match if this one continues it. Otherwise it adds a sequence, or returns false if that would be too short. */
     private boolean tryAddMatch(int offset, int length) {
         int addedLength = length;
-        if (offset == retractableOffset && literalCount == retractableEndCount && literalLength > 0 && length >= MIN_MATCH_BYTES) {
+        if (offset == retractableOffset
+                && literalCount == retractableEndCount
+                && literalLength > 0
+                && length >= MIN_MATCH_BYTES) {
             retractableOffset = 0;
             addedLength += retractableLength;
             literalCount -= retractableLength;

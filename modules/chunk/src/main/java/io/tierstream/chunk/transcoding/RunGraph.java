@@ -18,20 +18,29 @@ final class RunGraph {
 
     RunGraph(Templates templates) {
         edgeCount = templates.getEdgeCount();
-        List<Edge> edges = IntStream.range(0, edgeCount).mapToObj(templates::getEdge).toList();
+        List<Edge> edges =
+                IntStream.range(0, edgeCount).mapToObj(templates::getEdge).toList();
         Map<Integer, List<Edge>> edgesBySource = edges.stream().collect(Collectors.groupingBy(Edge::getSourceState));
         int[] entryCounts = new int[edgesBySource.size()];
         entryCounts[0]++;
-        edges.stream().filter(edge -> edge.getKind() != Edge.Kind.END).forEach(edge -> entryCounts[edge.getTargetState()]++);
+        edges.stream()
+                .filter(edge -> edge.getKind() != Edge.Kind.END)
+                .forEach(edge -> entryCounts[edge.getTargetState()]++);
         // A state within a run has one way in, and one way out, which is a number.
         Edge[] continuations = new Edge[entryCounts.length];
         edgesBySource.forEach((state, exits) -> {
-            if (entryCounts[state] == 1 && state > 0 && exits.size() == 1 && exits.get(0).getKind() == Edge.Kind.DECIMAL) {
+            if (entryCounts[state] == 1
+                    && state > 0
+                    && exits.size() == 1
+                    && exits.get(0).getKind() == Edge.Kind.DECIMAL) {
                 continuations[state] = exits.get(0);
             }
         });
         EdgeRun[][] runsByState = new EdgeRun[entryCounts.length][];
-        Arrays.setAll(runsByState, state -> new EdgeRun[edgesBySource.getOrDefault(state, List.of()).size()]);
+        Arrays.setAll(
+                runsByState,
+                state ->
+                        new EdgeRun[edgesBySource.getOrDefault(state, List.of()).size()]);
         edgesBySource.forEach((state, exits) -> {
             for (int selector = 0; continuations[state] == null && selector < exits.size(); selector++) {
                 List<Edge> path = followContinuations(exits.get(selector), continuations);

@@ -81,7 +81,8 @@ public final class TemplateTranscoder {
         RunGraph graph = graphs.getContext(dictionary).orElse(null);
         boolean shortText = input[index] >= 0;
         textIndex = index + (shortText ? 1 : 2);
-        textEndIndex = textIndex + (shortText ? input[index] : (input[index] & 0x7f) << Byte.SIZE | (input[index + 1] & 0xff));
+        textEndIndex =
+                textIndex + (shortText ? input[index] : (input[index] & 0x7f) << Byte.SIZE | (input[index + 1] & 0xff));
         if (graph == null || textEndIndex > index + length) {
             return false;
         }
@@ -153,7 +154,10 @@ public final class TemplateTranscoder {
             Edge.Kind kind = step == 0 ? run.firstKind : Edge.Kind.DECIMAL;
             boolean text = kind == Edge.Kind.TEXT;
             int length = step > 0 || run.firstHasField ? readNumber() : 0;
-            if (!advancePage(run.constantLengths[step], length, text ? textEndIndex - textIndex : symbolEndIndex - symbolIndex)) {
+            if (!advancePage(
+                    run.constantLengths[step],
+                    length,
+                    text ? textEndIndex - textIndex : symbolEndIndex - symbolIndex)) {
                 return false;
             }
             page.addLiterals(Edge.Kind.TEXT, run.constants[step], 0, run.constantLengths[step]);
@@ -166,7 +170,9 @@ public final class TemplateTranscoder {
 
     private boolean addNumbers(EdgeRun run, int startStep) {
         for (int step = startStep; step != run.constantLengths.length; ) {
-            int nextStep = isShortNumber(symbols[symbolIndex], symbols[earlierSymbolIndex]) ? addShortNumbers(run, step) : step;
+            int nextStep = isShortNumber(symbols[symbolIndex], symbols[earlierSymbolIndex])
+                    ? addShortNumbers(run, step)
+                    : step;
             if (nextStep != run.constantLengths.length && !addDigits(run, nextStep++, Edge.Kind.DECIMAL)) {
                 return false;
             }
@@ -181,7 +187,16 @@ public final class TemplateTranscoder {
         if (!advancePage(run.constantLengths[step], length, symbolEndIndex - symbolIndex)) {
             return false;
         }
-        page.addStep(offset, run, step, kind, symbols, symbolIndex, length, earlierSymbolIndex, Math.min(length, earlierLength));
+        page.addStep(
+                offset,
+                run,
+                step,
+                kind,
+                symbols,
+                symbolIndex,
+                length,
+                earlierSymbolIndex,
+                Math.min(length, earlierLength));
         symbolIndex += length;
         earlierSymbolIndex += earlierLength;
         offset += length - earlierLength;
@@ -194,7 +209,16 @@ public final class TemplateTranscoder {
         if (!advancePage(run.constantLengths[0], length, textEndIndex - textIndex)) {
             return false;
         }
-        page.addStep(offset, run, 0, Edge.Kind.TEXT, input, textIndex, length, earlierTextIndex, Math.min(length, earlierLength));
+        page.addStep(
+                offset,
+                run,
+                0,
+                Edge.Kind.TEXT,
+                input,
+                textIndex,
+                length,
+                earlierTextIndex,
+                Math.min(length, earlierLength));
         textIndex += length;
         offset += length - earlierLength;
         return true;

@@ -47,7 +47,8 @@ class TemplateTranscoderTest {
                 random.nextBytes(prefix);
                 var expected = new ByteArrayOutputStream();
                 expected.write(prefix, 0, prefix.length - PADDING_BYTES);
-                int pageLength = expected.size() + rows.stream().mapToInt(Row::plainLength).sum();
+                int pageLength = expected.size()
+                        + rows.stream().mapToInt(Row::plainLength).sum();
                 transcoder.startPage(prefix, expected.size(), pageLength);
                 for (Row row : rows) {
                     assertThat(transcoder.addRow(row.dictionary, input, row.index, row.frameLength, row.plainLength))
@@ -64,7 +65,9 @@ class TemplateTranscoderTest {
                     int length = transcoder.finishPage().compressTo(compressor, frame);
                     if (length >= 0) {
                         comparedCount++;
-                        assertThat(Arrays.mismatch(Zstd.decompress(Arrays.copyOf(frame, length), pageLength), expected.toByteArray()))
+                        assertThat(Arrays.mismatch(
+                                        Zstd.decompress(Arrays.copyOf(frame, length), pageLength),
+                                        expected.toByteArray()))
                                 .as("first differing index in trial=%d", trial)
                                 .isEqualTo(-1);
                     }
@@ -97,7 +100,12 @@ class TemplateTranscoderTest {
             System.arraycopy(frame, 0, input, index, frameLength);
             byte[] decoded = new byte[value.length + PADDING_BYTES];
             boolean valid = decoder.decodeValue(generator.templates, frame, 0, frameLength, decoded, 0, value.length);
-            rows.add(new Row(generator.dictionary, index, frameLength, value.length, valid ? Arrays.copyOf(decoded, value.length) : null));
+            rows.add(new Row(
+                    generator.dictionary,
+                    index,
+                    frameLength,
+                    value.length,
+                    valid ? Arrays.copyOf(decoded, value.length) : null));
             index += frameLength;
             if (!valid) {
                 break;
@@ -125,7 +133,8 @@ class TemplateTranscoderTest {
                 }
                 states.add(transitions);
             }
-            states.add(List.of(new Transition(Bytes.ofUtf8("\"" + "}".repeat(random.nextInt(4))), Edge.Kind.END, random.nextInt(stateCount))));
+            states.add(List.of(new Transition(
+                    Bytes.ofUtf8("\"" + "}".repeat(random.nextInt(4))), Edge.Kind.END, random.nextInt(stateCount))));
             dictionary = Templates.serialize(states);
             templates = Templates.parse(dictionary);
         }
@@ -134,7 +143,8 @@ class TemplateTranscoderTest {
             var value = new StringBuilder();
             for (int state = 0; state < states.size(); ) {
                 List<Transition> transitions = states.get(state);
-                Transition transition = transitions.get(random.nextInt(3) == 0 && value.length() < 2000 ? random.nextInt(transitions.size()) : 0);
+                Transition transition = transitions.get(
+                        random.nextInt(3) == 0 && value.length() < 2000 ? random.nextInt(transitions.size()) : 0);
                 value.append(new String(transition.constant().getArray(), ISO_8859_1));
                 state = transition.kind() == Edge.Kind.END ? states.size() : transition.targetState();
                 switch (transition.kind()) {
@@ -149,12 +159,15 @@ class TemplateTranscoderTest {
 
         /** The quote ends any field, and the letter tells a state's edges apart. */
         private Transition createTransition(int selector, int targetState) {
-            String name = selector == 0 && random.nextInt(4) == 0 ? "" : (char) ('A' + selector) + "_".repeat(random.nextInt(1 << random.nextInt(6)));
+            String name = selector == 0 && random.nextInt(4) == 0
+                    ? ""
+                    : (char) ('A' + selector) + "_".repeat(random.nextInt(1 << random.nextInt(6)));
             return new Transition(Bytes.ofUtf8("\"" + name), KINDS.get(random.nextInt(KINDS.size())), targetState);
         }
 
         private StringBuilder changeField(Transition transition, String alphabet) {
-            StringBuilder field = fields.computeIfAbsent(transition, key -> new StringBuilder("0".repeat(1 + random.nextInt(1 << random.nextInt(7)))));
+            StringBuilder field = fields.computeIfAbsent(
+                    transition, key -> new StringBuilder("0".repeat(1 + random.nextInt(1 << random.nextInt(7)))));
             while (random.nextInt(changeInterval + 1) == 0) {
                 int index = random.nextInt(field.length());
                 char character = alphabet.charAt(random.nextInt(alphabet.length()));
