@@ -8,6 +8,7 @@ import io.tierstream.bench.scenario.KafkaBenchmark;
 import io.tierstream.bench.scenario.KafkaBenchmark.Target;
 import io.tierstream.bench.scenario.RunSettings;
 import io.tierstream.cli.bench.KafkaPeerLoader;
+import io.tierstream.protocol.model.Routing;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +41,13 @@ final class BenchIngestCommand extends ThroughputCommand {
     Integer partitionCount;
 
     @Option(
+            names = "--routing",
+            paramLabel = "partitioned|ordered|hashed",
+            description = "Of the stream, for tierstream-kafka. Default: partitioned.")
+    @Nullable
+    Routing routing;
+
+    @Option(
             names = "--kafka-set",
             paramLabel = "KEY=VALUE",
             description = "A Kafka property, after broker., topic., producer. or consumer.")
@@ -50,8 +58,9 @@ final class BenchIngestCommand extends ThroughputCommand {
     @Override
     Report runTrial(BenchOptions options, RunSettings settings, BenchCluster.Launcher launcher)
             throws IOException, InterruptedException {
-        if (target == Target.TIERSTREAM && (partitionCount != null || !kafkaProperties.isEmpty())) {
-            throw Converters.createUsageError("--partitions and --kafka-set need a --target with Kafka's clients");
+        if (target == Target.TIERSTREAM && (partitionCount != null || routing != null || !kafkaProperties.isEmpty())) {
+            throw Converters.createUsageError(
+                    "--partitions, --routing and --kafka-set need a --target with Kafka's clients");
         }
         Report report = target == Target.TIERSTREAM
                 ? IngestScenario.runScenario(options, settings, resultFile, launcher)
@@ -68,6 +77,7 @@ final class BenchIngestCommand extends ThroughputCommand {
                 directory,
                 Objects.requireNonNullElse(
                         partitionCount, target == Target.KAFKA_FSYNC ? SYNCED_PARTITION_COUNT : PARTITION_COUNT),
+                Objects.requireNonNullElse(routing, Routing.PARTITIONED),
                 !spec.commandLine().getParseResult().hasMatchedOption("--writers"),
                 kafkaProperties);
         if (kafkaBenchmark == null) {

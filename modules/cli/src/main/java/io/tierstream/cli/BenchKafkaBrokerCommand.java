@@ -7,6 +7,7 @@ import io.tierstream.bench.scenario.KafkaBenchmark.KafkaOptions;
 import io.tierstream.bench.scenario.KafkaBenchmark.Target;
 import io.tierstream.cli.bench.KafkaPeerLoader;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.Routing;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -53,7 +54,13 @@ final class BenchKafkaBrokerCommand implements Callable<Integer> {
         BenchOptions.checkRange("--index", index, 0, addresses.size() - 1);
         Path libraryDirectory = KafkaPeerLoader.findLibraryDirectory();
         var options = new KafkaOptions(
-                synced ? Target.KAFKA_FSYNC : Target.KAFKA, libraryDirectory, directory, 1, false, kafkaProperties);
+                synced ? Target.KAFKA_FSYNC : Target.KAFKA,
+                libraryDirectory,
+                directory,
+                1,
+                Routing.PARTITIONED,
+                false,
+                kafkaProperties);
         try (BenchCluster broker =
                 KafkaPeerLoader.loadBenchmark(libraryDirectory).startBroker(options, addresses, index)) {
             for (ProcessHandle process : broker.getNodeProcesses()) {

@@ -10,6 +10,7 @@ import io.tierstream.cli.ProduceScript.Kind;
 import io.tierstream.cli.ProduceScript.Step;
 import io.tierstream.cli.bench.KafkaPeerLoader;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,7 +68,8 @@ class KafkaDifferentialIT {
     @Test
     void kafkaGivesTheScriptedAnswers(@TempDir Path directory) throws Exception {
         assumeTrue(Files.isDirectory(PEER_DIRECTORY), "bin/build-kafka-peer has not been run");
-        var options = new KafkaOptions(Target.KAFKA, PEER_DIRECTORY, directory, 1, false, Map.of());
+        var options =
+                new KafkaOptions(Target.KAFKA, PEER_DIRECTORY, directory, 1, Routing.PARTITIONED, false, Map.of());
         try (var brokers = KafkaPeerLoader.loadBenchmark(PEER_DIRECTORY).startBrokers(options)) {
             // The first broker leads every topic.
             var kafka = new KafkaClients(

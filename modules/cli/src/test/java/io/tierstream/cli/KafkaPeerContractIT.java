@@ -8,6 +8,7 @@ import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.scenario.KafkaBenchmark.KafkaOptions;
 import io.tierstream.bench.scenario.KafkaBenchmark.Target;
 import io.tierstream.cli.bench.KafkaPeerLoader;
+import io.tierstream.protocol.model.Routing;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Files;
@@ -46,6 +47,7 @@ class KafkaPeerContractIT extends KafkaContract {
                 libraryDirectory,
                 directory,
                 1,
+                Routing.PARTITIONED,
                 false,
                 Map.of("broker.connections.max.idle.ms", String.valueOf(IDLE_TIMEOUT.toMillis())));
         brokers = KafkaPeerLoader.loadBenchmark(libraryDirectory).startBrokers(options);

@@ -16,6 +16,12 @@ import io.tierstream.bench.scenario.RunSettings;
 import io.tierstream.bench.scenario.StreamProbe;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TopicOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +35,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AdminClient;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -87,13 +94,25 @@ public final class KafkaIngest implements KafkaBenchmark {
                     "bench-ingest-" + Long.toUnsignedString(options.seed())
                             + (startTime == null ? "" : "-" + startTime.getEpochSecond()),
                     Map.of("bootstrap.servers", endpoints, "enable.metrics.push", "false"));
-            topic.createTopic(
-                    ownListeners ? createStreamSettings(settings) : createLogSettings(options, kafka), shardCount > 1);
+            var keySpace = new KeySpace(options.keyCount(), options.skew(), options.seed());
+            // The function of Kafka's default partitioner.
+            IntUnaryOperator partitions = keyIndex ->
+                    Utils.toPositive(Utils.murmur2(keySpace.getKeyBytes(keyIndex))) % kafka.partitionCount();
+            IntUnaryOperator readPartitions = partitions;
+            if (kafka.routing() == Routing.PARTITIONED) {
+                topic.createTopic(
+                        ownListeners ? createStreamSettings(settings) : createLogSettings(options, kafka),
+                        shardCount > 1);
+            } else {
+                BenchOptions.checkRange("shard count of an ordered or hashed topic", shardCount, 1, 1);
+                readPartitions = createKeyedStream(cluster, topic, settings, keySpace);
+            }
             Report report = runLoad(
                     kafka.producerPerPartition() ? options.withWriterCount(kafka.partitionCount()) : options,
                     settings,
                     cluster,
                     topic,
+                    new KeyPartitions(keySpace, partitions, readPartitions),
                     resultFile);
             report.put("partition_count", kafka.partitionCount());
             return report;
@@ -114,13 +133,15 @@ public final class KafkaIngest implements KafkaBenchmark {
     }
 
     private static Report runLoad(
-            BenchOptions options, RunSettings settings, BenchCluster cluster, Topic topic, @Nullable Path resultFile)
+            BenchOptions options,
+            RunSettings settings,
+            BenchCluster cluster,
+            Topic topic,
+            KeyPartitions keys,
+            @Nullable Path resultFile)
             throws IOException, InterruptedException {
-        var keySpace = new KeySpace(options.keyCount(), options.skew(), options.seed());
+        KeySpace keySpace = keys.keySpace;
         int partitionCount = topic.kafka.partitionCount();
-        // The function of Kafka's default partitioner.
-        IntUnaryOperator partitions =
-                keyIndex -> Utils.toPositive(Utils.murmur2(keySpace.getKeyBytes(keyIndex))) % partitionCount;
         Shard shard = settings.shard();
         // The index of a partition among those of this shard, which has every shard.count()-th.
         IntUnaryOperator ownIndexes = partition ->
@@ -138,7 +159,7 @@ public final class KafkaIngest implements KafkaBenchmark {
                     List.of(Flow.createRamp(
                             keySpace, options.rate(), options.warmup().dividedBy(2))),
                     topic.kafka.producerPerPartition()
-                            ? new WriterSet(sinks, partitions.andThen(ownIndexes))
+                            ? new WriterSet(sinks, keys.produced.andThen(ownIndexes))
                             : WriterSet.assignRoundRobin(sinks, options.writerCount(), shard),
                     cluster,
                     client == null ? StreamProbe.NONE : StreamProbe.forStream(client.getAdmin(), topic.name));
@@ -155,7 +176,7 @@ public final class KafkaIngest implements KafkaBenchmark {
                     })
                     .map(selectsPartition -> new Measurement.TailSource(
                             topic.openConsumer(selectsPartition),
-                            keyIndex -> selectsPartition.test(partitions.applyAsInt(keyIndex))))
+                            keyIndex -> selectsPartition.test(keys.consumed.applyAsInt(keyIndex))))
                     .toList());
             measurement.start();
             Report report = measurement.finish();
@@ -163,6 +184,31 @@ public final class KafkaIngest implements KafkaBenchmark {
             return report;
         } finally {
             producers.forEach(ProducerSink::close);
+        }
+    }
+
+    /** Gives each partition of an ordered stream as many keys. Returns the partition of each key index. */
+    private static IntUnaryOperator createKeyedStream(
+            BenchCluster cluster, Topic topic, RunSettings settings, KeySpace keySpace) {
+        Routing routing = topic.kafka.routing();
+        int partitionCount = topic.kafka.partitionCount();
+        BenchOptions.checkRange("partition count, which --keys limits,", partitionCount, 1, keySpace.getKeyCount());
+        List<String> sortedKeys = keySpace.getKeys().stream().sorted().toList();
+        TopicOptions partitions = routing == Routing.HASHED
+                ? TopicOptions.ofPartitionCount(partitionCount)
+                : TopicOptions.ofBoundaries(LongStream.range(1, partitionCount)
+                        .mapToObj(index ->
+                                Bytes.ofUtf8(sortedKeys.get((int) (index * sortedKeys.size() / partitionCount))))
+                        .toList());
+        Duration retention = settings.retention();
+        var config = new StreamConfig(
+                routing,
+                StreamConfig.DEFAULT.segmentTargetBytesPerSecond(),
+                retention == null ? 0 : retention.toMillis(),
+                Priority.NORMAL);
+        try (var client = TierstreamClient.connect(cluster.getEndpoints(), cluster.getClientOptions())) {
+            StreamInfo stream = client.getAdmin().createStream(topic.name, config, List.of(), partitions).stream();
+            return keyIndex -> stream.getTopic().findPartition(routing.getRoutingBytes(keySpace.getKeyBytes(keyIndex)));
         }
     }
 
@@ -194,6 +240,9 @@ public final class KafkaIngest implements KafkaBenchmark {
             return endpoints;
         }
     }
+
+    /** The partition of each key index, for producers and for consumers. They differ unless the topic is partitioned. */
+    private record KeyPartitions(KeySpace keySpace, IntUnaryOperator produced, IntUnaryOperator consumed) {}
 
     /** The topic of a run, and the settings of its clients. */
     private record Topic(KafkaOptions kafka, String name, Map<String, String> commonSettings) {

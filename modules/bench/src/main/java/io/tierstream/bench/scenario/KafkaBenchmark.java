@@ -5,6 +5,7 @@ import io.tierstream.bench.BenchOptions;
 import io.tierstream.bench.Report;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.TierstreamException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,6 +41,7 @@ public interface KafkaBenchmark {
      * The parameters that only Kafka's clients have.
      *
      * @param libraryDirectory holds the jars of the brokers
+     * @param routing that of the stream behind tierstream's listeners
      * @param producerPerPartition whether each partition has one producer, which gives the largest batches
      * @param properties names start with {@code broker.}, {@code topic.}, {@code producer.} or {@code consumer.}
      */
@@ -48,10 +50,16 @@ public interface KafkaBenchmark {
             Path libraryDirectory,
             Path dataDirectory,
             int partitionCount,
+            Routing routing,
             boolean producerPerPartition,
             Map<String, String> properties) {
         public KafkaOptions {
             BenchOptions.checkRange("partition count", partitionCount, 1, 10_000);
+            if (routing != Routing.PARTITIONED && target != Target.TIERSTREAM_KAFKA) {
+                throw new TierstreamException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "routing=%s needs target=%s, not %s".formatted(routing, Target.TIERSTREAM_KAFKA, target));
+            }
             for (String name : properties.keySet()) {
                 if (!name.matches("(broker|topic|producer|consumer)\\..+")) {
                     throw new TierstreamException(
