@@ -86,8 +86,13 @@ class AccessMatrixTest {
     private static final Set<String> ANY_WRITER = Set.of(
             "AllocateSessionEpoch", "OpenWriter", "CloseWriter", "GetStamp", "ReportAppendTimes", "SetDictionary");
     private static final Set<String> STREAM_LAYOUT = Set.of("GetLayout", "GetCurrentLayout");
-    private static final Set<String> STREAM_WRITER =
-            Set.of("Append", "CompressedAppend", "AppendToPartitions", "GetSuccessors", "FindFingerprints");
+    private static final Set<String> STREAM_WRITER = Set.of(
+            "Append",
+            "CompressedAppend",
+            "AppendToPartitions",
+            "GetSuccessors",
+            "FindFingerprints",
+            "ListFingerprints");
     private static final Set<String> STREAM_READER = Set.of(
             "Subscribe",
             "GetSegmentTails",

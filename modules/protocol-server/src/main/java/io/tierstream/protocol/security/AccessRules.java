@@ -47,6 +47,7 @@ public final class AccessRules {
             JournalMessage.class,
             FenceMessage.class,
             FingerprintMessage.FoundFingerprints.class,
+            FingerprintMessage.ListedFingerprints.class,
             FingerprintMessage.RebuildWriterEntries.class,
             FingerprintMessage.RebuiltWriterEntries.class,
             AppendMessage.AppendResult.class,
@@ -175,6 +176,10 @@ public final class AccessRules {
                 (message, access) -> new AppendMessage.OpenWriter(
                         message.writerHandle(), access.qualifySession(message.session()), message.selfThrottled()));
         rewrite(FingerprintMessage.FindFingerprints.class, (message, access) -> {
+            access.checkStreamId(APPEND, message.streamId());
+            return message.withWriterId(access.qualifyWriterId(message.writerId()));
+        });
+        rewrite(FingerprintMessage.ListFingerprints.class, (message, access) -> {
             access.checkStreamId(APPEND, message.streamId());
             return message.withWriterId(access.qualifyWriterId(message.writerId()));
         });

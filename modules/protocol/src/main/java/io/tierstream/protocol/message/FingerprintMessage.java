@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Queries of the {@linkplain EventFingerprinter fingerprints} that a container keeps of events with caller sequences. */
 public sealed interface FingerprintMessage extends Message {
     int MAX_QUERY_FINGERPRINTS = 16 << 10;
+    int MAX_LISTED_SEQUENCES = 256 << 10;
 
     /**
      * Asks which of a writer's events a container has stored. It searches some of the given windows, newest first, which it
@@ -50,6 +51,29 @@ public sealed interface FingerprintMessage extends Message {
      */
     @TypeId(941)
     record FoundFingerprints(Bytes foundIndexes, long nextWindowNumber, long lastFoundWindowNumber)
+            implements FingerprintMessage {}
+
+    /**
+     * Asks for the events of a writer that a container has stored under at most {@link #MAX_LISTED_SEQUENCES} consecutive sequences. It
+     * searches some windows from {@code maxWindowNumber} back. The result is {@link ListedFingerprints}.
+     */
+    @TypeId(1350)
+    record ListFingerprints(long streamId, String writerId, long minSequence, long maxSequence, long maxWindowNumber)
+            implements FingerprintMessage {
+        public ListFingerprints withWriterId(String id) {
+            return new ListFingerprints(streamId, id, minSequence, maxSequence, maxWindowNumber);
+        }
+    }
+
+    /**
+     * The committed events in the windows after {@code nextWindowNumber}.
+     *
+     * @param events for each event, 8 bytes of its sequence and 8 of its fingerprint
+     * @param nextWindowNumber the newest window that remains to be searched, or 0 if none does
+     * @param untieredWindowsRemain whether that window is still in the journal
+     */
+    @TypeId(1351)
+    record ListedFingerprints(Bytes events, long nextWindowNumber, boolean untieredWindowsRemain)
             implements FingerprintMessage {}
 
     /**

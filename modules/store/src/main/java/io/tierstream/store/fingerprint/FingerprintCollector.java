@@ -1,6 +1,9 @@
 package io.tierstream.store.fingerprint;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.codec.Varints;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventFingerprinter;
 import io.tierstream.protocol.event.EventRecord;
@@ -37,8 +40,8 @@ final class FingerprintCollector {
     private final EventFingerprinter fingerprinter = new EventFingerprinter();
     private final KeyScanner scanner = new KeyScanner();
 
-    /** {@code fingerprints} has 8 bytes for each event. */
-    record CollectedGroup(long streamId, FingerprintGroup group, Bytes fingerprints) {}
+    /** {@code events} has the layout that {@link FingerprintGroup} describes. */
+    record CollectedGroup(long streamId, FingerprintGroup group, Bytes events) {}
 
     private record SegmentRouting(long streamId, KeyRouter router) {}
 
@@ -82,6 +85,7 @@ final class FingerprintCollector {
     private final class GroupBuilder {
         private final GroupKey key;
         private final LongArrayList fingerprints = new LongArrayList(1);
+        private final LongArrayList sequences = new LongArrayList(1);
         private @Nullable KeyRange range;
         private long minSequence = Long.MAX_VALUE;
         private long maxSequence;
@@ -93,6 +97,7 @@ final class FingerprintCollector {
         /** Adds the event whose key is loaded in the scanner. */
         void addEvent(long sequence, long fingerprint) {
             fingerprints.add(fingerprint);
+            sequences.add(sequence);
             minSequence = Math.min(minSequence, sequence);
             maxSequence = Math.max(maxSequence, sequence);
             if (range == null || !scanner.isKeyIn(range)) {
@@ -102,13 +107,17 @@ final class FingerprintCollector {
         }
 
         CollectedGroup createGroup() {
-            ByteBuffer encoded = ByteBuffer.allocate(fingerprints.size() * Long.BYTES);
-            encoded.asLongBuffer().put(fingerprints.elements(), 0, fingerprints.size());
+            ByteBuf encoded = Unpooled.buffer(fingerprints.size() * (Long.BYTES + 2));
+            for (int index = 0; index < fingerprints.size(); index++) {
+                long previousSequence = index == 0 ? minSequence : sequences.getLong(index - 1);
+                Varints.writeSigned(sequences.getLong(index) - previousSequence, encoded);
+                encoded.writeLong(fingerprints.getLong(index));
+            }
             return new CollectedGroup(
                     routingBySegmentId.get(key.segmentId).streamId,
                     new FingerprintGroup(
                             key.writerId, key.segmentId, Objects.requireNonNull(range), minSequence, maxSequence),
-                    Bytes.wrap(encoded.array()));
+                    Bytes.wrap(ByteBufUtil.getBytes(encoded)));
         }
     }
 }

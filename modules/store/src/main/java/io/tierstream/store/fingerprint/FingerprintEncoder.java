@@ -9,6 +9,7 @@ import io.tierstream.store.index.FrameCodec;
 import io.tierstream.store.index.WindowFingerprints;
 import io.tierstream.store.state.Window;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes the fingerprint object of a window. For each stream, it has the fingerprints of all groups, and then each
+ * Encodes the fingerprint object of a window. For each stream, it has the events of all groups by writer id, and then each
  * {@link FingerprintPage} as a {@linkplain FrameCodec frame}. It is created on the container's loop, and used once on a worker.
  */
 public final class FingerprintEncoder {
@@ -45,6 +46,7 @@ public final class FingerprintEncoder {
         ByteBuf content = Unpooled.buffer();
         List<WindowFingerprints> streams = new ArrayList<>();
         groups.stream()
+                .sorted(Comparator.comparing(collected -> collected.group().writerId()))
                 .collect(Collectors.groupingBy(CollectedGroup::streamId, TreeMap::new, Collectors.toList()))
                 .forEach((streamId, streamGroups) -> streams.add(writeStream(streamId, streamGroups, content)));
         return new EncodedObject(objectKey, content, streams);
@@ -59,7 +61,7 @@ public final class FingerprintEncoder {
         long maxSequence = 0;
         for (CollectedGroup collected : groups) {
             FingerprintGroup group = collected.group();
-            byte[] fingerprints = collected.fingerprints().getArray();
+            byte[] fingerprints = collected.events().getArray();
             pages.get(WindowFingerprints.selectPage(group.writerId(), pages.size()))
                     .groups()
                     .add(new StoredGroup(

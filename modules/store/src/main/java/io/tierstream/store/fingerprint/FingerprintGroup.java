@@ -4,7 +4,8 @@ import io.tierstream.protocol.message.FingerprintMessage.FindFingerprints;
 import io.tierstream.protocol.model.KeyRange;
 
 /**
- * Describes consecutive events of one writer id in one segment.
+ * Describes consecutive events of one writer id in one segment. Each is stored as a signed varint and then its fingerprint. The
+ * varint is its sequence less the previous one, or less {@code minSequence}.
  *
  * @param range encloses their routing bytes
  */

@@ -12,7 +12,7 @@ import java.nio.LongBuffer;
 import java.util.BitSet;
 
 /** Notes which fingerprints of one query are among those that it is shown. */
-final class FingerprintMatcher {
+final class FingerprintMatcher implements FingerprintSearch {
     private final FindFingerprints query;
     private final Long2IntMap indexesByFingerprint;
     private final BitSet foundIndexes = new BitSet();
@@ -27,35 +27,33 @@ final class FingerprintMatcher {
         Limits.checkRange("minWindowNumber", query.minWindowNumber(), 1, Long.MAX_VALUE);
         Limits.checkRange("maxWindowNumber", query.maxWindowNumber(), query.minWindowNumber(), Long.MAX_VALUE);
         this.query = query;
-        LongBuffer fingerprints = wrapFingerprints(query.fingerprints());
+        LongBuffer fingerprints =
+                ByteBuffer.wrap(query.fingerprints().getArray()).asLongBuffer();
         this.indexesByFingerprint = new Long2IntOpenHashMap(fingerprints.limit());
         for (int index = 0; index < fingerprints.limit(); index++) {
             indexesByFingerprint.put(fingerprints.get(index), index);
         }
     }
 
-    FindFingerprints getQuery() {
+    @Override
+    public FindFingerprints getQuery() {
         return query;
     }
 
-    void matchFingerprints(long windowNumber, Bytes stored) {
-        for (LongBuffer fingerprints = wrapFingerprints(stored); fingerprints.hasRemaining(); ) {
-            int index = indexesByFingerprint.getOrDefault(fingerprints.get(), -1);
-            if (index >= 0) {
-                foundIndexes.set(index);
-                lastFoundWindowNumber = Math.max(lastFoundWindowNumber, windowNumber);
-            }
+    @Override
+    public void visitEvent(long windowNumber, long sequence, long fingerprint) {
+        int index = indexesByFingerprint.getOrDefault(fingerprint, -1);
+        if (index >= 0) {
+            foundIndexes.set(index);
+            lastFoundWindowNumber = Math.max(lastFoundWindowNumber, windowNumber);
         }
     }
 
-    FoundFingerprints createResult(long nextWindowNumber) {
+    @Override
+    public FoundFingerprints createResult(long nextWindowNumber, long tieredWindowCount) {
         return new FoundFingerprints(
                 Bytes.wrap(foundIndexes.toByteArray()),
                 nextWindowNumber < query.minWindowNumber() ? 0 : nextWindowNumber,
                 lastFoundWindowNumber);
-    }
-
-    private static LongBuffer wrapFingerprints(Bytes fingerprints) {
-        return ByteBuffer.wrap(fingerprints.getArray()).asLongBuffer();
     }
 }

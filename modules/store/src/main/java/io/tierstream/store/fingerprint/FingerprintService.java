@@ -3,6 +3,8 @@ package io.tierstream.store.fingerprint;
 import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.FingerprintMessage.FindFingerprints;
 import io.tierstream.protocol.message.FingerprintMessage.FoundFingerprints;
+import io.tierstream.protocol.message.FingerprintMessage.ListFingerprints;
+import io.tierstream.protocol.message.FingerprintMessage.ListedFingerprints;
 import io.tierstream.protocol.message.FingerprintMessage.RebuildWriterEntries;
 import io.tierstream.protocol.message.FingerprintMessage.RebuiltWriterEntries;
 import io.tierstream.protocol.message.Message;
@@ -33,7 +35,7 @@ public final class FingerprintService {
     /** A search can outlast a request, whose repeat then gets the same result instead of reading the bucket again. */
     private final LoadingCache<FindFingerprints, TieredSearch> tieredSearches;
 
-    private record TieredSearch(FoundFingerprints result, long queryBytes) {}
+    private record TieredSearch(FingerprintMessage result, long heapBytes) {}
 
     public FingerprintService(ContainerContext context, IndexReader index, BucketClient bucket) {
         LongSupplier cacheBytes = () -> context.budget().getMemoryBytes() / CACHE_DIVISOR;
@@ -44,16 +46,17 @@ public final class FingerprintService {
                 tiered,
                 state.getCatalog(),
                 new LostObjects(bucket, context.config().catalog().pageCapacity()));
-        this.tieredSearches = new LoadingCache<>(cacheBytes, TieredSearch::queryBytes);
+        this.tieredSearches = new LoadingCache<>(cacheBytes, TieredSearch::heapBytes);
     }
 
     /** Returns the result, which the caller sends once the state is known to be committed and current. */
     public CompletableFuture<? extends Message> executeRequest(FingerprintMessage request) {
         return CompletableFuture.completedFuture(request).thenCompose(body -> switch (body) {
-            case FindFingerprints query -> findFingerprints(new FingerprintMatcher(query));
+            case FindFingerprints query -> runSearch(new FingerprintMatcher(query));
+            case ListFingerprints query -> runSearch(new FingerprintLister(query));
             case RebuildWriterEntries rebuild ->
                 rebuilder.rebuildEntries(rebuild).thenApply(page -> page);
-            case FoundFingerprints _, RebuiltWriterEntries _ ->
+            case FoundFingerprints _, ListedFingerprints _, RebuiltWriterEntries _ ->
                 throw new TierstreamException(
                         ErrorCode.INVALID_ARGUMENT,
                         "a container does not serve " + body.getClass().getSimpleName());
@@ -61,26 +64,26 @@ public final class FingerprintService {
     }
 
     /** Searches the stream's newest untiered window in the query's range, or else some tiered ones. */
-    private CompletableFuture<Message> findFingerprints(FingerprintMatcher matcher) {
-        FindFingerprints query = matcher.getQuery();
+    private CompletableFuture<Message> runSearch(FingerprintSearch search) {
+        FindFingerprints query = search.getQuery();
         if (state.findLiveStream(query.streamId()) == null) {
-            return CompletableFuture.completedFuture(matcher.createResult(0));
+            return CompletableFuture.completedFuture(createResult(search, 0));
         }
         long nextNumber =
                 state.getCatalog().getWindowCount() + state.getWindows().size();
         for (Window window : state.getWindows().reversed()) {
             long number = nextNumber--;
             if (number >= query.minWindowNumber() && number <= query.maxWindowNumber() && hasStream(window, query)) {
-                return untiered.searchWindow(window, number, matcher)
-                        .thenApply(searched -> matcher.createResult(searched ? number - 1 : number));
+                return untiered.searchWindow(window, number, search)
+                        .thenApply(searched -> createResult(search, searched ? number - 1 : number));
             }
         }
-        return searchTieredWindows(matcher);
+        return searchTieredWindows(search);
     }
 
     /** The key names only windows that are already tiered, so no later event changes the result. */
-    private CompletableFuture<Message> searchTieredWindows(FingerprintMatcher matcher) {
-        FindFingerprints query = matcher.getQuery();
+    private CompletableFuture<Message> searchTieredWindows(FingerprintSearch search) {
+        FindFingerprints query = search.getQuery();
         long maxWindowNumber =
                 Math.min(query.maxWindowNumber(), state.getCatalog().getWindowCount());
         long queryBytes = query.fingerprints().getLength()
@@ -89,10 +92,19 @@ public final class FingerprintService {
         return tieredSearches
                 .loadValue(
                         query.withWindows(query.minWindowNumber(), maxWindowNumber),
-                        () -> tiered.searchWindows(query.maxWindowNumber(), matcher)
-                                .thenApply(
-                                        nextNumber -> new TieredSearch(matcher.createResult(nextNumber), queryBytes)))
+                        () -> tiered.searchWindows(query.maxWindowNumber(), search)
+                                .thenApply(nextNumber -> {
+                                    FingerprintMessage result = createResult(search, nextNumber);
+                                    int resultBytes = result instanceof ListedFingerprints listed
+                                            ? listed.events().getLength()
+                                            : 0;
+                                    return new TieredSearch(result, queryBytes + resultBytes);
+                                }))
                 .thenApply(TieredSearch::result);
+    }
+
+    private FingerprintMessage createResult(FingerprintSearch search, long nextWindowNumber) {
+        return search.createResult(nextWindowNumber, state.getCatalog().getWindowCount());
     }
 
     private static boolean hasStream(Window window, FindFingerprints query) {

@@ -2,6 +2,7 @@ package io.tierstream.store.fingerprint;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.message.FingerprintMessage.FindFingerprints;
 import io.tierstream.protocol.model.Bytes;
@@ -17,6 +18,7 @@ import io.tierstream.store.index.PageReference;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.index.WindowFingerprints;
 import io.tierstream.store.state.RetentionState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +28,9 @@ import java.util.function.LongSupplier;
 final class TieredFingerprints {
     private static final int WINDOWS_PER_STEP = 2 * Tasks.MAX_PARALLEL_TASKS;
 
+    /** Adjacent groups of one writer are read together, up to this length. */
+    private static final int MAX_RUN_BYTES = 256 << 10;
+
     private final IndexReader index;
     private final BucketClient bucket;
     private final RetentionState retention;
@@ -34,7 +39,7 @@ final class TieredFingerprints {
     /** The queues of all successors of a segment search the same groups. */
     private final LoadingCache<RangeKey, Bytes> groupFingerprints;
 
-    private record RangeKey(String objectKey, long byteOffset) {}
+    private record RangeKey(String objectKey, long byteOffset, int byteLength) {}
 
     TieredFingerprints(IndexReader index, BucketClient bucket, RetentionState retention, LongSupplier cacheBytes) {
         this.index = index;
@@ -45,8 +50,8 @@ final class TieredFingerprints {
     }
 
     /** Searches some windows from {@code maxWindowNumber} back. Returns the number of the next one, or 0 if none remains. */
-    CompletableFuture<Long> searchWindows(long maxWindowNumber, FingerprintMatcher matcher) {
-        FindFingerprints query = matcher.getQuery();
+    CompletableFuture<Long> searchWindows(long maxWindowNumber, FingerprintSearch search) {
+        FindFingerprints query = search.getQuery();
         return listWindows(
                         index,
                         IndexRange.ofFingerprints(query.streamId(), query.minWindowNumber(), maxWindowNumber),
@@ -55,7 +60,7 @@ final class TieredFingerprints {
                                 entries.stream()
                                         .filter(entry -> mayMatch(entry.fingerprints(), query))
                                         .toList(),
-                                entry -> searchWindow(entry, matcher))
+                                entry -> searchWindow(entry, search))
                         .thenApply(_ -> getNextWindowNumber(entries)));
     }
 
@@ -74,15 +79,16 @@ final class TieredFingerprints {
 
     /** Returns the groups of a page, without those of segments that a restore has discarded. */
     CompletableFuture<List<StoredGroup>> loadGroups(WindowFingerprints window, int pageIndex) {
-        var key = new RangeKey(window.objectKey(), window.getPageOffset(pageIndex));
-        return pages.loadValue(key, () -> readPage(key, window.pageLengths().get(pageIndex)))
-                .thenApply(page -> {
-                    Set<Long> discardedIds = Set.copyOf(retention.getDiscardedSegmentIds(window.streamId()));
-                    return page.groups().stream()
-                            .filter(stored ->
-                                    !discardedIds.contains(stored.group().segmentId()))
-                            .toList();
-                });
+        var key = new RangeKey(
+                window.objectKey(),
+                window.getPageOffset(pageIndex),
+                window.pageLengths().get(pageIndex));
+        return pages.loadValue(key, () -> readPage(key)).thenApply(page -> {
+            Set<Long> discardedIds = Set.copyOf(retention.getDiscardedSegmentIds(window.streamId()));
+            return page.groups().stream()
+                    .filter(stored -> !discardedIds.contains(stored.group().segmentId()))
+                    .toList();
+        });
     }
 
     private static boolean mayMatch(WindowFingerprints window, FindFingerprints query) {
@@ -91,41 +97,73 @@ final class TieredFingerprints {
                 && window.maxSequence() >= query.minSequence();
     }
 
-    private CompletableFuture<List<Void>> searchWindow(FingerprintEntry entry, FingerprintMatcher matcher) {
+    private CompletableFuture<List<Void>> searchWindow(FingerprintEntry entry, FingerprintSearch search) {
         WindowFingerprints window = entry.fingerprints();
-        FindFingerprints query = matcher.getQuery();
+        FindFingerprints query = search.getQuery();
         int pageIndex = WindowFingerprints.selectPage(
                 query.writerId(), window.pageLengths().size());
         return loadGroups(window, pageIndex)
                 .thenCompose(groups -> Tasks.mapInParallel(
-                        groups.stream()
-                                .filter(stored -> stored.group().mayMatch(query))
+                        listRuns(groups, query.writerId()).stream()
+                                .filter(run -> run.stream()
+                                        .anyMatch(stored -> stored.group().mayMatch(query)))
                                 .toList(),
-                        stored -> readFingerprints(window.objectKey(), stored)
-                                .thenAccept(found -> matcher.matchFingerprints(entry.windowNumber(), found))));
+                        run -> searchRun(entry, run, search)));
     }
 
-    private CompletableFuture<FingerprintPage> readPage(RangeKey key, int byteLength) {
+    private static List<List<StoredGroup>> listRuns(List<StoredGroup> groups, String writerId) {
+        List<List<StoredGroup>> runs = new ArrayList<>();
+        long runOffset = 0;
+        long endOffset = -1;
+        for (StoredGroup stored : groups) {
+            if (stored.group().writerId().equals(writerId)) {
+                if (stored.byteOffset() != endOffset || endOffset + stored.byteLength() - runOffset > MAX_RUN_BYTES) {
+                    runs.add(new ArrayList<>());
+                    runOffset = stored.byteOffset();
+                }
+                runs.getLast().add(stored);
+                endOffset = stored.byteOffset() + stored.byteLength();
+            }
+        }
+        return runs;
+    }
+
+    private CompletableFuture<Void> searchRun(FingerprintEntry entry, List<StoredGroup> run, FingerprintSearch search) {
+        return readRun(entry.fingerprints().objectKey(), run).thenAccept(bytes -> {
+            ByteBuf content = Unpooled.wrappedBuffer(bytes.getArray());
+            for (StoredGroup stored : run) {
+                ByteBuf events = content.readSlice(stored.byteLength());
+                if (stored.group().mayMatch(search.getQuery())) {
+                    search.visitGroup(entry.windowNumber(), stored.group(), events);
+                }
+            }
+        });
+    }
+
+    private CompletableFuture<FingerprintPage> readPage(RangeKey key) {
         String description =
                 "the fingerprint page at byteOffset=%d of objectKey=%s".formatted(key.byteOffset, key.objectKey);
         return bucket.readRange(
                 key.objectKey,
                 key.byteOffset,
-                byteLength,
+                key.byteLength,
                 content -> FrameCodec.decodeFrame(FingerprintPage.class, content, description));
     }
 
-    private CompletableFuture<Bytes> readFingerprints(String objectKey, StoredGroup stored) {
+    private CompletableFuture<Bytes> readRun(String objectKey, List<StoredGroup> run) {
+        long byteOffset = run.getFirst().byteOffset();
+        int byteLength = run.stream().mapToInt(StoredGroup::byteLength).sum();
         return groupFingerprints.loadValue(
-                new RangeKey(objectKey, stored.byteOffset()),
-                () -> bucket.readRange(
-                        objectKey,
-                        stored.byteOffset(),
-                        stored.byteLength(),
-                        content -> verifyFingerprints(objectKey, stored, content)));
+                new RangeKey(objectKey, byteOffset, byteLength),
+                () -> bucket.readRange(objectKey, byteOffset, byteLength, content -> {
+                    Bytes bytes = Bytes.wrap(ByteBufUtil.getBytes(content));
+                    ByteBuf groups = content.duplicate();
+                    run.forEach(stored -> verifyFingerprints(objectKey, stored, groups.readSlice(stored.byteLength())));
+                    return bytes;
+                }));
     }
 
-    private static Bytes verifyFingerprints(String objectKey, StoredGroup stored, ByteBuf content) {
+    private static void verifyFingerprints(String objectKey, StoredGroup stored, ByteBuf content) {
         int checksum = Checksums.computeChecksum(content);
         if (checksum != stored.checksum()) {
             throw new TierstreamException(
@@ -133,6 +171,5 @@ final class TieredFingerprints {
                     "the fingerprints at byteOffset=%d of objectKey=%s have checksum=%08x, expected %08x"
                             .formatted(stored.byteOffset(), objectKey, checksum, stored.checksum()));
         }
-        return Bytes.wrap(ByteBufUtil.getBytes(content));
     }
 }

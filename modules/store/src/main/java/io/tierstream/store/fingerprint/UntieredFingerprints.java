@@ -1,6 +1,8 @@
 package io.tierstream.store.fingerprint;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.message.FingerprintMessage.FindFingerprints;
 import io.tierstream.store.fingerprint.FingerprintCollector.CollectedGroup;
 import io.tierstream.store.index.BucketClient;
 import io.tierstream.store.index.Tasks;
@@ -40,26 +42,28 @@ final class UntieredFingerprints {
     }
 
     /** Returns false if the window has left the journal meanwhile. */
-    CompletableFuture<Boolean> searchWindow(Window window, long windowNumber, FingerprintMatcher matcher) {
+    CompletableFuture<Boolean> searchWindow(Window window, long windowNumber, FingerprintSearch search) {
         long endIndex = Math.min(window.getEndIndex(), context.writer().getCommittedIndex());
         var nextIndex = new AtomicLong(window.getFirstIndex());
         return Tasks.repeatWhileTrue(() -> nextIndex.get() >= endIndex
                         ? CompletableFuture.completedFuture(false)
                         : parts.loadValue(nextIndex.get(), () -> loadPart(window, nextIndex.get(), endIndex))
                                 .thenApply(part -> {
-                                    searchPart(part, windowNumber, matcher);
+                                    searchPart(part, windowNumber, search);
                                     nextIndex.addAndGet(part.entryCount);
                                     return part.entryCount > 0;
                                 }))
                 .thenApply(_ -> nextIndex.get() >= endIndex);
     }
 
-    private static void searchPart(Part part, long windowNumber, FingerprintMatcher matcher) {
-        for (CollectedGroup collected :
-                part.groupsByWriterId.getOrDefault(matcher.getQuery().writerId(), List.of())) {
-            if (collected.streamId() == matcher.getQuery().streamId()
-                    && collected.group().mayMatch(matcher.getQuery())) {
-                matcher.matchFingerprints(windowNumber, collected.fingerprints());
+    private static void searchPart(Part part, long windowNumber, FingerprintSearch search) {
+        FindFingerprints query = search.getQuery();
+        for (CollectedGroup collected : part.groupsByWriterId.getOrDefault(query.writerId(), List.of())) {
+            if (collected.streamId() == query.streamId() && collected.group().mayMatch(query)) {
+                search.visitGroup(
+                        windowNumber,
+                        collected.group(),
+                        Unpooled.wrappedBuffer(collected.events().getArray()));
             }
         }
     }
@@ -101,7 +105,7 @@ final class UntieredFingerprints {
                                     collected -> collected.group().writerId())),
                     groups.stream()
                             .mapToLong(collected -> collected.group().estimateHeapBytes()
-                                    + collected.fingerprints().getLength())
+                                    + collected.events().getLength())
                             .sum());
         } finally {
             entries.forEach(ByteBuf::release);
