@@ -10,7 +10,6 @@ import io.tierstream.kafka.produce.SequenceGaps;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
-import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -124,7 +123,6 @@ class KeyedProduceTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "keyed-producer-needs-quorum", message = "the batch that opens a session")
     void reopensAnIdleSessionWithoutAControllerQuorum() {
         assertThat(listeners.awaitResult(listeners.sendBatch(0, 0, 0, List.of(0))))
                 .isEqualTo(Errors.NONE);

@@ -22,8 +22,9 @@ class RandomizedProduceTest {
     private static final int ROUND_COUNT = 300;
     private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(2);
 
+    /** With seed 177, a listener has taken a gap for permanent that another one had filled under its lease. */
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("kafka.seeds", 20));
+        return LongStream.concat(LongStream.range(0, Long.getLong("kafka.seeds", 20)), LongStream.of(177));
     }
 
     @ParameterizedTest
@@ -36,6 +37,30 @@ class RandomizedProduceTest {
             injectRandomFault(listeners, partitioned);
             producer.runRandomRound();
         }
+        checkValues(listeners, producer, partitioned);
+    }
+
+    /** A killed listener has acknowledged batches that its table does not list, and a flush moves their fingerprints to the bucket. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void storesEachRecordOnceWhileListenersAreKilled(long seed) {
+        var listeners = new SimulatedListeners(seed, false);
+        var producer = new ModelProducer(listeners);
+        RandomGenerator random = listeners.world.createRandom();
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            injectRandomFault(listeners, false);
+            if (random.nextInt(10) == 0) {
+                listeners.replaceListener(random.nextInt(SimulatedListeners.LISTENER_COUNT));
+            }
+            if (random.nextInt(20) == 0) {
+                listeners.admin.flushStream(TOPIC);
+            }
+            producer.runRandomRound();
+        }
+        checkValues(listeners, producer, false);
+    }
+
+    private static void checkValues(SimulatedListeners listeners, ModelProducer producer, boolean partitioned) {
         listeners.world.runFor(MAX_FAULT_DURATION);
         producer.flushBatches();
 

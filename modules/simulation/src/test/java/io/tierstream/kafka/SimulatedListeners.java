@@ -56,6 +56,8 @@ final class SimulatedListeners {
     final List<ReadMemory> readMemories = new ArrayList<>();
     private final SimulatedProcess adminProcess;
     private final List<ProducePipeline> pipelines = new ArrayList<>();
+    private final long heapBytes;
+    private int startedListenerCount;
 
     /** The topic has one partition, or is an ordered stream of three segments. */
     SimulatedListeners(long seed, boolean partitioned) {
@@ -89,26 +91,40 @@ final class SimulatedListeners {
         admin = new AdminOperations(client);
         world.runFor(Duration.ofSeconds(20));
         awaitResult(setup.apply(admin));
+        this.heapBytes = heapBytes;
         ClusterView view = awaitResult(client.fetchView(TIMEOUT));
         for (int index = 0; index < LISTENER_COUNT; index++) {
-            SimulatedProcess process = world.startProcess("listener" + index);
-            var self = new NodeInfo(index + 1, 0, cluster.getAddresses().get(index), "", List.of(), 0, 9092, null);
-            readMemories.add(new ReadMemory(64 << 20));
-            var loop = new KafkaLoop(
-                    new KafkaConfig(self, "", 1, 0),
-                    process.createEventLoop(),
-                    process.getWorkers(),
-                    readMemories.getLast(),
-                    ListenerHeap.divideHeap(heapBytes));
-            // Each listener sees itself as the only broker.
-            List<Member> members = new ArrayList<>(view.members());
-            members.replaceAll(
-                    member -> member.node().nodeId() == self.nodeId() ? new Member(self, member.state()) : member);
-            loop.setView(new ClusterView(view.clusterId(), view.version(), view.voters(), members, view.containers()));
-            processes.add(process);
-            loops.add(loop);
-            pipelines.add(new ProducePipeline(new SplittableRandom(index)));
+            startListener(index, view);
         }
+    }
+
+    /** Kills a listener, whose requests are never answered, and starts another at its index. */
+    void replaceListener(int index) {
+        processes.remove(index).kill();
+        ClusterView view = loops.remove(index).getBrokers().view();
+        readMemories.remove(index);
+        pipelines.remove(index);
+        startListener(index, view);
+    }
+
+    private void startListener(int index, ClusterView view) {
+        SimulatedProcess process = world.startProcess("listener" + startedListenerCount);
+        var self = new NodeInfo(index + 1, 0, cluster.getAddresses().get(index), "", List.of(), 0, 9092, null);
+        readMemories.add(index, new ReadMemory(64 << 20));
+        var loop = new KafkaLoop(
+                new KafkaConfig(self, "", 1, 0),
+                process.createEventLoop(),
+                process.getWorkers(),
+                readMemories.get(index),
+                ListenerHeap.divideHeap(heapBytes));
+        // Each listener sees itself as the only broker.
+        List<Member> members = new ArrayList<>(view.members());
+        members.replaceAll(
+                member -> member.node().nodeId() == self.nodeId() ? new Member(self, member.state()) : member);
+        loop.setView(new ClusterView(view.clusterId(), view.version(), view.voters(), members, view.containers()));
+        processes.add(index, process);
+        loops.add(index, loop);
+        pipelines.add(index, new ProducePipeline(new SplittableRandom(startedListenerCount++)));
     }
 
     /** Loses this cluster, and returns a new one on its bucket that has yet to be restored. */

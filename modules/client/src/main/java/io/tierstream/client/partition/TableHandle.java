@@ -79,6 +79,11 @@ public final class TableHandle {
         return fetchLatest().thenApply(table -> !updating && version == startVersion && table.version() != version);
     }
 
+    /** Returns the version after the last completed update. A container never repeats one. */
+    public long getVersion() {
+        return version;
+    }
+
     /** Applies from the next update on. */
     public void setTimeToLive(Duration newTimeToLive) {
         timeToLive = newTimeToLive;

@@ -4,19 +4,14 @@ import io.tierstream.client.AppendObserver;
 import io.tierstream.client.ClientOptions;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.client.cluster.ClusterClient;
-import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.SegmentMap;
-import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.protocol.message.ControllerMessage.AllocateSessionEpoch;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.SessionEpoch;
-import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterSession;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the writers of one event loop, and holds what they share. Confined to that loop. */
@@ -59,22 +54,18 @@ public final class WriterFactory {
         return openWriter(streamName, options, computeWindowSeconds(options));
     }
 
-    /** Opens a session in {@code stream}, or fails with {@code STREAM_NOT_FOUND} if its name belongs to another one. */
-    public CompletableFuture<StreamWriter> openWriter(StreamInfo stream, WriterOptions options) {
-        return layoutRequests
-                .fetchCurrentLayout(stream.name())
-                .thenCompose(layout -> createWriter(
-                        StreamStarts.checkSameStream(stream, layout), options, computeWindowSeconds(options)));
+    /** Creates an anonymous session without a request. {@code layout} may be stale. */
+    public StreamWriter createAnonymousWriter(Layout layout, WriterOptions options) {
+        return createWriter(layout, createAnonymousSession(computeWindowSeconds(options)), options);
     }
 
-    /** Opens {@code count} anonymous sessions likewise, all or none. */
-    public CompletableFuture<List<StreamWriter>> openWriters(StreamInfo stream, WriterOptions options, int count) {
-        return layoutRequests
-                .fetchCurrentLayout(stream.name())
-                .thenApply(layout -> StreamStarts.checkSameStream(stream, layout))
-                .thenCompose(layout -> Futures.collectResults(IntStream.range(0, count)
-                        .mapToObj(ignored -> createWriter(layout, options, computeWindowSeconds(options)))
-                        .toList()));
+    /** Creates the writer of a session whose epoch the caller has allocated. {@code layout} may be stale. */
+    public StreamWriter createWriter(Layout layout, WriterSession session, WriterOptions options) {
+        ChannelPool channels = options.dedicatedConnections()
+                ? new ChannelPool(cluster, maxBatchDelayNanos, timer, recentDictionaries)
+                : sharedChannels;
+        return new StreamWriter(
+                cluster, channels, router, slabPool, layout.stream(), getSegmentMap(layout), session, options);
     }
 
     /**
@@ -84,23 +75,14 @@ public final class WriterFactory {
     public CompletableFuture<StreamWriter> openWriter(String streamName, WriterOptions options, int windowSeconds) {
         return layoutRequests
                 .fetchCurrentLayout(streamName)
-                .thenCompose(layout -> createWriter(layout, options, windowSeconds));
+                .thenCompose(layout -> createSession(options, windowSeconds)
+                        .thenApply(session -> createWriter(layout, session, options)));
     }
 
     private static int computeWindowSeconds(WriterOptions options) {
         long timeoutSeconds = options.deliveryTimeout().toSeconds() + 1;
         long windowSeconds = timeoutSeconds + Math.max(timeoutSeconds / 2, MIN_WINDOW_MARGIN_SECONDS);
         return (int) Math.min(windowSeconds, WriterSession.MAX_WINDOW_SECONDS);
-    }
-
-    private CompletableFuture<StreamWriter> createWriter(Layout layout, WriterOptions options, int windowSeconds) {
-        return createSession(options, windowSeconds).thenApply(session -> {
-            ChannelPool channels = options.dedicatedConnections()
-                    ? new ChannelPool(cluster, maxBatchDelayNanos, timer, recentDictionaries)
-                    : sharedChannels;
-            return new StreamWriter(
-                    cluster, channels, router, slabPool, layout.stream(), getSegmentMap(layout), session, options);
-        });
     }
 
     private CompletableFuture<WriterSession> createSession(WriterOptions options, int windowSeconds) {
@@ -111,9 +93,13 @@ public final class WriterFactory {
                             ? WriterSession.createFingerprinted(writerId, result.epoch())
                             : new WriterSession(writerId, result.epoch(), false));
         }
+        return CompletableFuture.completedFuture(createAnonymousSession(windowSeconds));
+    }
+
+    private WriterSession createAnonymousSession(int windowSeconds) {
         RandomGenerator random = cluster.getLoop().getRandom();
         String randomId = "%016x%016x".formatted(random.nextLong(), random.nextLong());
-        return CompletableFuture.completedFuture(new WriterSession(randomId, 0, false, windowSeconds));
+        return new WriterSession(randomId, 0, false, windowSeconds);
     }
 
     private SegmentMap getSegmentMap(Layout layout) {

@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tierstream.client.WriterOptions;
 import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.kafka.backend.Backend;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
@@ -30,6 +32,7 @@ public final class KeyedProducer {
     private final ProducerKey key;
     private final Deque<WaitingBatch> waitingBatches = new ArrayDeque<>();
     private @Nullable ProducerSession session;
+    private CompletableFuture<?> sessionClosed = CompletableFuture.allOf();
     private boolean opening;
     private boolean used;
     private BooleanSupplier latestAbandoned = () -> false;
@@ -58,7 +61,8 @@ public final class KeyedProducer {
         latestAbandoned = abandoned;
         long pipelineId = pipeline.getId(); // It can change while the batch waits for a session.
         if (session != null && !session.hasFailed()) {
-            CompletableFuture<Void> result = session.tryAppend(batch, permanentGap, pipeline, pipelineId, abandoned);
+            // Only a session that has just learnt what other nodes have stored may take a gap for permanent.
+ CompletableFuture<Void> result = session.tryAppend(batch, false, pipeline, pipelineId, abandoned);
             if (result != null) {
                 return result;
             }
@@ -101,7 +105,7 @@ public final class KeyedProducer {
     /** Fails the batches in flight. */
     public void closeSession() {
         if (session != null) {
-            session.close();
+            sessionClosed = session.close().exceptionally(_ -> null);
             session = null;
         }
     }
@@ -111,8 +115,7 @@ public final class KeyedProducer {
             return;
         }
         opening = true;
-        closeSession();
-        Futures.handleOutcome(backend.getCluster().getLoop(), createSession(), this::startSession, error -> {
+        Futures.handleOutcome(backend.getCluster().getLoop(), updateSession(), this::startSession, error -> {
             if (!key.isExpirable() && error.isRetryable() && !backend.isRevoked()) {
                 backend.getCluster().getLoop().schedule(Backend.RETRY_DELAY.toNanos(), () -> {
                     opening = false;
@@ -146,18 +149,41 @@ public final class KeyedProducer {
         return failedFuture(new TierstreamException(ErrorCode.OUT_OF_ORDER, KeyedSession.describeGap(batch)));
     }
 
+    private CompletableFuture<ProducerSession> updateSession() {
+        ProducerSession current = session;
+        return current == null
+                ? createSession()
+                : current.continueRecovery()
+                        .thenCompose(kept -> kept ? CompletableFuture.completedFuture(current) : createSession());
+    }
+
     private CompletableFuture<ProducerSession> createSession() {
+        closeSession();
         WriterOptions options = WriterOptions.DEFAULT.withDeliveryTimeout(
                 key.isExpirable() ? Backend.REQUEST_TIMEOUT : UNACKNOWLEDGED_DELIVERY_TIMEOUT);
         WriterFactory factory = ProducerPool.of(backend).getWriterFactory();
         if (key.producerId() < 0) {
-            return factory.openWriters(stream, options, 2)
-                    .thenApply(writers -> new KeyedWindow(
-                            backend.getCluster().getLoop(), writers.getFirst(), writers.getLast(), key.isExpirable()));
+            return fetchLayout()
+                    .thenApply(layout -> new KeyedWindow(
+                            backend.getCluster().getLoop(),
+                            factory.createAnonymousWriter(layout, options),
+                            factory.createAnonymousWriter(layout, options),
+                            key.isExpirable()));
         }
-        return ProducerProgress.fetchProgress(backend.getCluster(), key)
-                .thenCompose(progress -> factory.openWriter(
-                                stream, options.withCallerSequences(progress.formatWriterId(key)))
-                        .thenApply(writer -> new KeyedSession(writer, progress)));
+        return sessionClosed
+                .thenCompose(_ -> fetchLayout())
+                .thenCompose(layout -> ProducerProgress.fetchProgress(backend.getCluster(), key)
+                        .thenCompose(progress -> new KeyedSession(
+                                        backend.getCluster(),
+                                        progress,
+                                        writerSession -> factory.createWriter(layout, writerSession, options))
+                                .awaitRecovery(waitingBatches.stream().anyMatch(WaitingBatch::permanentGap))));
+    }
+
+    /** Needs no controller quorum. */
+    private CompletableFuture<Layout> fetchLayout() {
+        return backend.getLayouts()
+                .getRecentLayout(stream.name())
+                .thenApply(layout -> StreamStarts.checkSameStream(stream, layout));
     }
 }

@@ -2,19 +2,19 @@ package io.tierstream.kafka.produce;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.tierstream.client.AppendCallback;
+import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.partition.UnverifiedRetryException;
 import io.tierstream.client.writer.StreamWriter;
+import io.tierstream.kafka.backend.Backend;
 import io.tierstream.kafka.produce.ProducerProgress.BatchDigest;
-import io.tierstream.protocol.event.EventRecord;
-import io.tierstream.protocol.message.PartitionMessage;
+import io.tierstream.kafka.produce.StoredEvents.Match;
 import io.tierstream.protocol.message.PartitionMessage.PartitionBatch;
 import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.WriterSession;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -25,39 +25,69 @@ import org.jspecify.annotations.Nullable;
  * The native writer session of an idempotent {@link KeyedProducer}. Confined to its event loop.
  *
  * <p>Kafka's epoch and sequence become a caller-supplied sequence, so segments drop repeated events. That is safe only if a
- * sequence always names the same event, and a session never starts after an event that the producer will send again. A batch
- * spans segments, none of which can tell. So the {@link ProducerProgress} reserves each batch before it is sent and marks it as
- * stored before it is acknowledged, and a new session continues from there.
+ * session never starts after an event that the producer will send again. A batch spans segments, none of which can tell. So the
+ * session that holds the {@link ProducerLease} checks the sequences in memory, and a batch takes one round trip to the journal. If it
+ * ends without a release, the next session learns from the {@link StoredEvents} how far it came. A batch that it may have sent
+ * gets no error that makes the producer renumber it.
  */
 final class KeyedSession implements ProducerSession {
-    private final StreamWriter writer;
+    /** After this time, batches no longer wait for a container that has not listed its events. Segments verify their resends too. */
+    private static final Duration MAX_RECOVERY_WAIT = Duration.ofSeconds(2);
+
+    private final ClusterClient cluster;
     private final ProducerProgress progress;
+    private final ProducerLease lease;
+    private final Function<WriterSession, StreamWriter> writerFactory;
+
+    /** Null until the first update of the table, which gives the session its epoch. */
+    private @Nullable StreamWriter writer;
+
+    /** What earlier sessions have stored beyond the table's progress. Null if they have released their leases, or once passed. */
+    private @Nullable StoredEvents inheritedEvents;
+
     private long nextSequence;
-    private boolean progressFailed;
+    private boolean failed;
+    private boolean releaseScheduled;
+
+    /** Whether the search has outlasted the last wait for it. Its result is then used once, however old it is. */
+    private boolean searchOverdue;
 
     /** Completes when all batches so far have been passed to the writer, or refused. */
     private CompletableFuture<?> lastDispatch = CompletableFuture.allOf();
 
     /** Completes when all batches so far are stored. */
-    private CompletableFuture<Void> lastStored = CompletableFuture.allOf();
-
-    /** Completes when the progress includes all batches so far. */
     private CompletableFuture<Void> lastResult = CompletableFuture.allOf();
 
-    KeyedSession(StreamWriter writer, ProducerProgress progress) {
-        writer.makeDeliveryTimeoutAbsolute(); // The producer's repeat adds no duplicate.
-        writer.enableSelfThrottling(); // See QuotaWait.
-        if (progress.hasReservedAllBatches()) {
-            writer.disableContentSearch(); // A producer need not have the read right.
-        }
-        this.writer = writer;
+    KeyedSession(
+            ClusterClient cluster, ProducerProgress progress, Function<WriterSession, StreamWriter> writerFactory) {
+        this.cluster = cluster;
         this.progress = progress;
+        this.lease = new ProducerLease(cluster.getLoop(), progress);
+        this.writerFactory = writerFactory;
         this.nextSequence = progress.getStoredEndSequence();
+        if (progress.getInheritedLeaseEndSequence() > nextSequence) {
+            inheritedEvents =
+                    new StoredEvents(cluster, progress, nextSequence, progress.getInheritedLeaseEndSequence());
+        }
+    }
+
+    /** Returns this session once it has searched the journals, and for a {@code permanentGap} the bucket too. */
+    CompletableFuture<ProducerSession> awaitRecovery(boolean permanentGap) {
+        StoredEvents events = inheritedEvents;
+        return events == null
+                ? CompletableFuture.completedFuture(this)
+                : events.awaitCondition(permanentGap ? events::isFinished : events::hasSearchedJournals, MAX_RECOVERY_WAIT)
+                        .thenApply(reached -> {
+                            searchOverdue = !reached;
+                            return this;
+                        });
     }
 
     @Override
     public boolean hasFailed() {
-        return progressFailed || writer.getTermination().isDone();
+        return failed
+                || lease.hasFailed()
+                || (writer != null && writer.getTermination().isDone());
     }
 
     @Override
@@ -65,14 +95,40 @@ final class KeyedSession implements ProducerSession {
         return lastResult.isDone() && lastDispatch.isDone();
     }
 
+    /** The search cannot find what another node has stored since it began, so an update of the table ends it. */
     @Override
-    public boolean isThrottled() {
-        return writer.isThrottled();
+    public CompletableFuture<Boolean> continueRecovery() {
+        return inheritedEvents == null || !(isRecovering() || (searchOverdue && writer == null)) || hasFailed()
+                ? CompletableFuture.completedFuture(false)
+                : inheritedEvents
+                        .awaitCondition(inheritedEvents::isFinished, MAX_RECOVERY_WAIT)
+                        .thenCompose(finished -> {
+ searchOverdue = !finished;
+ return progress.detectForeignUpdate();
+ })
+                        .thenApply(updated -> !updated && !hasFailed());
+    }
+
+    private boolean isRecovering() {
+        return inheritedEvents != null && writer == null && !inheritedEvents.isFinished();
     }
 
     @Override
-    public void close() {
-        writer.close();
+    public boolean isThrottled() {
+        return writer != null && writer.isThrottled();
+    }
+
+    @Override
+    public CompletableFuture<?> close() {
+        CompletableFuture<?> released = isIdle() && !hasFailed() ? lease.releaseLease() : CompletableFuture.allOf();
+        failed = true;
+        if (writer != null) {
+            writer.close();
+        }
+        if (inheritedEvents != null) {
+            inheritedEvents.close();
+        }
+        return released;
     }
 
     @Override
@@ -94,39 +150,104 @@ final class KeyedSession implements ProducerSession {
                 epochStart + PartitionBatch.unwrapSequence(batch.firstSequence(), expectedSequence - epochStart);
         var digest = new BatchDigest(batch.eventCount(), batch.computeChecksum());
         if (firstSequence < freeSequence) {
-            if (progress.isStoredUnverified(firstSequence, batch.eventCount())) {
-                return failedFuture(new UnverifiedRetryException(PartitionResult.UNKNOWN_OFFSET));
-            }
-            if (!progress.isReserved(firstSequence, digest)) {
-                return refuseAfterSave(new TierstreamException(
-                        ErrorCode.SEQUENCE_REUSED,
-                        "producerId=%d has already used sequence=%d, and the batch is not one of its last %d"
-                                .formatted(
-                                        batch.producerId(),
-                                        batch.firstSequence(),
-                                        PartitionMessage.MAX_RECENT_BATCH_COUNT)));
-            }
-            // A reserved batch may be stored in part, so it gets no error that makes the producer renumber it.
-            if (firstSequence < progress.getSkippedEndSequence() || (firstSequence > nextSequence && !permanentGap)) {
-                return null;
-            }
-            if (firstSequence > nextSequence) {
-                progress.skipBatchesBefore(firstSequence);
-            }
-            return acknowledgeBatch(
-                    batch, firstSequence < nextSequence ? lastResult : storeBatch(batch, firstSequence, abandoned));
+            return tryRepeatBatch(batch, firstSequence, digest, permanentGap, abandoned);
         }
-        boolean follows = firstSequence == freeSequence && Math.max(nextSequence, epochStart) == freeSequence;
-        if (!progress.hasEpochEnded(batch.producerEpoch()) && (follows || (permanentGap && reservedEnd == 0))) {
-            progress.reserveBatch(firstSequence, digest, pipelineId);
-            return acknowledgeBatch(batch, storeBatch(batch, firstSequence, abandoned));
+        if (!progress.hasEpochEnded(batch.producerEpoch())) {
+            if (matchInheritedEvents(batch, firstSequence) == Match.CONFLICT) {
+                return refuseAfterSave(createReuseException(batch));
+            }
+            if (firstSequence == epochStart
+                    || (permanentGap && reservedEnd == 0)
+                    || tryAdvance(firstSequence, permanentGap)) {
+                progress.reserveBatch(firstSequence, digest, pipelineId);
+                return acknowledgeBatch(batch, storeBatch(batch, firstSequence, abandoned));
+            }
         }
-        if (!permanentGap) {
+        if (!permanentGap || !isIdle() || isRecovering() || mayHaveBeenSent(firstSequence)) {
             return null;
         }
         progress.endEpoch(batch.producerEpoch());
-        queueSave();
+        lastDispatch = CompletableFuture.allOf(lastDispatch, lease.releaseLease(), lease.saveProgress());
         return refuseAfterSave(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.exception(describeGap(batch)));
+    }
+
+    /** Does the same for a batch whose first sequence has been used. */
+    private @Nullable CompletableFuture<Void> tryRepeatBatch(
+            ProducedBatch batch,
+            long firstSequence,
+            BatchDigest digest,
+            boolean permanentGap,
+            BooleanSupplier abandoned) {
+        if (progress.isStoredUnverified(firstSequence, batch.eventCount())) {
+            return failedFuture(new UnverifiedRetryException(PartitionResult.UNKNOWN_OFFSET));
+        }
+        long epochStart = ProducerProgress.getFirstSequence(batch.producerEpoch());
+        if (firstSequence >= epochStart && firstSequence < progress.getSkippedEndSequence()) {
+            return null;
+        }
+        if (!progress.isReserved(firstSequence, digest)) {
+            return firstSequence >= epochStart
+                            && firstSequence + batch.eventCount() <= nextSequence
+                            && !progress.overlapsReservation(firstSequence, batch.eventCount())
+                    ? acknowledgeBatch(batch, lastResult.thenCompose(_ -> verifyStoredBatch(batch, firstSequence)))
+                    : refuseAfterSave(createReuseException(batch));
+        }
+        if (firstSequence < nextSequence) {
+            return acknowledgeBatch(batch, lastResult);
+        }
+        return tryAdvance(firstSequence, permanentGap)
+                ? acknowledgeBatch(batch, storeBatch(batch, firstSequence, abandoned))
+                : null;
+    }
+
+    /**
+     * Returns whether the session can continue at {@code firstSequence}. That needs the events before it to be stored. If they are
+     * missing for good, and an earlier session may have sent the batch, they are skipped.
+     */
+    private boolean tryAdvance(long firstSequence, boolean permanentGap) {
+        if (firstSequence == nextSequence) {
+            return true;
+        }
+        if (!isIdle()) {
+            return false;
+        }
+        if (inheritedEvents != null && inheritedEvents.containsRange(nextSequence, firstSequence)) {
+            progress.markStored(firstSequence);
+            return true;
+        }
+        if (!permanentGap || isRecovering() || !mayHaveBeenSent(firstSequence)) {
+            return false;
+        }
+        progress.skipBatchesBefore(firstSequence);
+        lastDispatch = CompletableFuture.allOf(lastDispatch, lease.saveProgress());
+        return true;
+    }
+
+    private boolean mayHaveBeenSent(long sequence) {
+        return sequence < Math.max(progress.getReservedEndSequence(), progress.getInheritedLeaseEndSequence());
+    }
+
+    private Match matchInheritedEvents(ProducedBatch batch, long firstSequence) {
+        return inheritedEvents == null ? Match.INCOMPLETE : inheritedEvents.matchBatch(batch, firstSequence);
+    }
+
+    /** Compares a batch with the stored events, since no digest of it is known. */
+    private CompletableFuture<Void> verifyStoredBatch(ProducedBatch batch, long firstSequence) {
+        var events = new StoredEvents(cluster, progress, firstSequence, firstSequence + batch.eventCount());
+        BooleanSupplier decided =
+                () -> events.isFinished() || events.containsRange(firstSequence, firstSequence + batch.eventCount());
+        return events.awaitCondition(decided, Backend.REQUEST_TIMEOUT).thenAccept(known -> {
+            events.close();
+            if (!known) {
+                throw new TierstreamException(
+                        ErrorCode.TIMEOUT,
+                        "the lookup of sequence=%d of producerId=%d has not finished"
+                                .formatted(batch.firstSequence(), batch.producerId()));
+            }
+            if (events.matchBatch(batch, firstSequence) != Match.STORED) {
+                throw createReuseException(batch);
+            }
+        });
     }
 
     static String describeGap(ProducedBatch batch) {
@@ -138,6 +259,13 @@ final class KeyedSession implements ProducerSession {
         return new TierstreamException(
                 ErrorCode.CLOSED,
                 "producerId=%d has closed the connection of sequence=%d"
+                        .formatted(batch.producerId(), batch.firstSequence()));
+    }
+
+    private static TierstreamException createReuseException(ProducedBatch batch) {
+        return new TierstreamException(
+                ErrorCode.SEQUENCE_REUSED,
+                "producerId=%d has already used sequence=%d for other records"
                         .formatted(batch.producerId(), batch.firstSequence()));
     }
 
@@ -159,50 +287,75 @@ final class KeyedSession implements ProducerSession {
         return lastDispatch.thenCompose(_ -> failedFuture(refusal));
     }
 
-    /** Makes all later steps wait for an update of the table. Its failure ends the session, so that no later batch leaves a gap. */
-    private void queueSave() {
-        lastDispatch = CompletableFuture.allOf(
-                lastDispatch, progress.saveProgress().whenComplete((_, error) -> progressFailed |= error != null));
-    }
-
     /** The producer may renumber the records of an abandoned batch, so that one ends the session before they are sent. */
     private CompletableFuture<Void> storeBatch(ProducedBatch batch, long firstSequence, BooleanSupplier abandoned) {
         if (batch.firstSequence() == 0) {
-            lastDispatch =
-                    CompletableFuture.allOf(lastDispatch, lastStored); // A stalled segment must not collect epochs.
+            // A stalled segment must not collect epochs, and no other node may start a batch of an earlier one.
+            lastDispatch = CompletableFuture.allOf(
+                    lastDispatch, lastResult, batch.producerEpoch() > 0 ? lease.awaitEarlierLeases() : lastResult);
         }
         long endSequence = firstSequence + batch.eventCount();
+        boolean stored = matchInheritedEvents(batch, firstSequence) == Match.STORED;
         nextSequence = endSequence;
-        queueSave(); // Also for a retry, since the update fails if another node has started a later epoch.
-        CompletableFuture<CompletableFuture<Void>> dispatch = lastDispatch.thenApply(_ -> {
-            if (abandoned.getAsBoolean()) {
-                progressFailed = true;
-                throw createAbandonedException(batch);
-            }
-            return sendEvents(batch, firstSequence);
-        });
+        CompletableFuture<CompletableFuture<Void>> dispatch = CompletableFuture.allOf(
+                        lastDispatch, lease.coverBatch(endSequence, batch.eventCount()))
+                .thenApply(_ -> {
+                    if (failed || abandoned.getAsBoolean()) {
+                        failed = true;
+                        throw createAbandonedException(batch);
+                    }
+                    return stored ? CompletableFuture.allOf() : sendEvents(batch, firstSequence);
+                });
         lastDispatch = dispatch;
-        lastStored = CompletableFuture.allOf(lastStored, dispatch.thenCompose(Function.identity()));
-        lastResult = lastStored
+        lastResult = CompletableFuture.allOf(lastResult, dispatch.thenCompose(Function.identity()))
                 .thenCompose(_ -> {
                     progress.markStored(endSequence);
-                    return progress.saveProgress();
-                })
-                .whenComplete((_, error) -> progressFailed |= error != null);
+                    return lease.coverAcknowledgement(endSequence);
+                });
+        endRecovery(stored);
+        scheduleRelease(lease.getRemainingNanos());
         return lastResult;
     }
 
-    private CompletableFuture<Void> sendEvents(ProducedBatch batch, long firstSequence) {
-        var callback = new BatchCallback(batch.eventCount());
-        ByteBuf records = Unpooled.wrappedBuffer(batch.records().getArray());
-        long sequence = firstSequence;
-        for (int index = 0; index < records.writerIndex(); index += EventRecord.getLength(records, index)) {
-            writer.append(
-                    sequence++,
-                    ByteBufUtil.getBytes(records, index, EventRecord.getLength(records, index)),
-                    callback,
-                    0);
+    /** A search that has the bucket left to read ends with the first batch that it has not found. */
+    private void endRecovery(boolean batchFound) {
+        if (inheritedEvents != null && !batchFound) {
+            inheritedEvents.close();
+            if (nextSequence >= progress.getInheritedLeaseEndSequence()) {
+                inheritedEvents = null;
+            }
         }
+    }
+
+    private void scheduleRelease(long delayNanos) {
+        if (releaseScheduled) {
+            return;
+        }
+        releaseScheduled = true;
+        cluster.getLoop().schedule(delayNanos, () -> {
+            releaseScheduled = false;
+            if (hasFailed()) {
+                return;
+            }
+            if (lease.getRemainingNanos() > 0 || !isIdle()) {
+                scheduleRelease(Math.max(lease.getRemainingNanos(), Backend.RETRY_DELAY.toNanos()));
+            } else {
+                var _ = lease.releaseLease();
+            }
+        });
+    }
+
+    private CompletableFuture<Void> sendEvents(ProducedBatch batch, long firstSequence) {
+        if (writer == null) {
+            writer = writerFactory.apply(progress.createWriterSession());
+            writer.makeDeliveryTimeoutAbsolute(); // The producer's repeat adds no duplicate.
+            writer.enableSelfThrottling(); // See QuotaWait.
+            if (progress.hasReservedAllBatches()) {
+                writer.disableContentSearch(); // A producer need not have the read right.
+            }
+        }
+        var callback = new BatchCallback(batch.eventCount());
+        batch.appendEvents(writer, firstSequence, callback);
         return callback.result;
     }
 
@@ -217,7 +370,11 @@ final class KeyedSession implements ProducerSession {
         @Override
         public void onComplete(long context, @Nullable TierstreamException error) {
             if (error != null) {
-                result.completeExceptionally(error);
+                // Other segments may have stored their part, so a refusal by one leaves the outcome unknown.
+                result.completeExceptionally(
+                        error.getCode() == ErrorCode.SEQUENCE_REUSED
+                                ? new TierstreamException(ErrorCode.CLOSED, String.valueOf(error.getMessage()), error)
+                                : error);
             } else if (--remainingCount == 0) {
                 result.complete(null);
             }

@@ -1,12 +1,8 @@
 package io.tierstream.kafka.produce;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WithdrawableCallback;
 import io.tierstream.kafka.backend.Backend;
-import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -148,8 +144,9 @@ final class KeyedWindow implements ProducerSession {
     }
 
     @Override
-    public void close() {
+    public CompletableFuture<?> close() {
         main.writer.close();
+        return CompletableFuture.allOf();
     }
 
     /** After a pause of {@link #TIMEOUT_NANOS}, a producer may have left without its close reaching this node. */
@@ -268,12 +265,9 @@ final class KeyedWindow implements ProducerSession {
             waitingQueues.add(queue);
         }
         var callback = new BatchCallback(queue, batch, sender);
-        ByteBuf records = Unpooled.wrappedBuffer(batch.source.records().getArray());
-        for (int index = 0; index < records.writerIndex(); ) {
-            byte[] record = ByteBufUtil.getBytes(records, index, EventRecord.getLength(records, index));
-            index += record.length;
-            sender.writer.append(sender.nextSequence++, record, callback, 0);
-        }
+        long startSequence = sender.nextSequence;
+        sender.nextSequence += batch.source.eventCount();
+        batch.source.appendEvents(sender.writer, startSequence, callback);
     }
 
     private final class BatchCallback implements WithdrawableCallback {

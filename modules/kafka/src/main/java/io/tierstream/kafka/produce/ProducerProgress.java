@@ -9,6 +9,7 @@ import io.tierstream.protocol.message.TableMessage;
 import io.tierstream.protocol.message.TableMessage.Table;
 import io.tierstream.protocol.message.TableMessage.TableEntry;
 import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.protocol.schema.Since;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,9 +20,9 @@ import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The sequences that a producer has used in a keyed stream, kept in a table. A batch is first <em>reserved</em>, which binds its
- * sequences to its records, and then <em>stored</em>. The high bits of each sequence are the producer's epoch. An update fails
- * if another node has made one. Confined to its event loop.
+ * The sequences that a producer has used in a keyed stream. A batch is first <em>reserved</em>, which binds its sequences to its
+ * records, and then <em>stored</em>. The high bits of each sequence are the producer's epoch. A table has this state as of the last
+ * {@linkplain ProducerLease renewal}, and its update fails if another node has made one. Confined to its event loop.
  */
 public final class ProducerProgress {
     private static final String STORED_KEY = "progress";
@@ -32,6 +33,12 @@ public final class ProducerProgress {
 
     private static final String UNRESERVED_END_KEY = "unreserved";
 
+    /** The sequence before which a session may have sent batches that the table does not list. */
+    private static final String LEASED_END_KEY = "leased";
+
+    /** Exceeds the session epochs of formats 1 to 3, which the controller allocated. */
+    private static final long MIN_SESSION_EPOCH = 1L << 40;
+
     private static final String OVERTAKEN_KEY = "overtaken";
     private static final int MAX_OVERTAKEN_BATCH_COUNT = 12 * PartitionMessage.MAX_RECENT_BATCH_COUNT;
 
@@ -41,6 +48,7 @@ public final class ProducerProgress {
     /** Outlasts the writer entries, which would refuse the records of a wrapped sequence whose progress has expired. */
     private static final Duration TIME_TO_LIVE = Limits.DEDUPLICATION_WINDOW.plusDays(1);
 
+    private final ProducerKey key;
     private final TableHandle table;
     private final int clusterHash;
     private final long incarnation;
@@ -48,6 +56,7 @@ public final class ProducerProgress {
     /** The reserved end in the cluster that a restore has continued, or 0. */
     private final long restoredEndSequence;
 
+    private final long inheritedLeaseEndSequence;
     private final long unreservedStartSequence;
     private final long unreservedEndSequence;
     private boolean unreservedEndChanged;
@@ -85,7 +94,8 @@ public final class ProducerProgress {
             boolean epochEnded,
             @Since(4) long skippedEndSequence) {}
 
-    private ProducerProgress(TableHandle table, Table content, int clusterHash) {
+    private ProducerProgress(ProducerKey key, TableHandle table, Table content, int clusterHash) {
+        this.key = key;
         this.table = table;
         this.clusterHash = clusterHash;
         unreservedStartSequence = decodeSequence(content, UNRESERVED_START_KEY);
@@ -107,6 +117,7 @@ public final class ProducerProgress {
             decodeEntry(content, OVERTAKEN_KEY, OvertakenBatches.class)
                     .ifPresent(saved -> overtakenBatches.addAll(saved.batches));
         }
+        inheritedLeaseEndSequence = current ? decodeSequence(content, LEASED_END_KEY) : 0;
         overtakenBatchesChanged = !current;
         long savedUnreservedEnd = decodeSequence(content, UNRESERVED_END_KEY);
         unreservedEndSequence = savedReservations.isEmpty() ? storedEnd : current ? savedUnreservedEnd : 0;
@@ -119,6 +130,7 @@ public final class ProducerProgress {
                 + "%d/%d/%d".formatted(key.streamId(), key.producerId(), key.partition());
         return TableHandle.fetchTable(cluster, containerId, name)
                 .thenApply(content -> new ProducerProgress(
+                        key,
                         new TableHandle(cluster, containerId, name, content.version(), TIME_TO_LIVE),
                         content,
                         cluster.getViewTracker().getView().clusterId().hashCode()));
@@ -132,7 +144,25 @@ public final class ProducerProgress {
         return epoch << PartitionBatch.SEQUENCE_BITS;
     }
 
-    String formatWriterId(ProducerKey key) {
+    CompletableFuture<Boolean> detectForeignUpdate() {
+        return table.detectForeignUpdate();
+    }
+
+    long getStreamId() {
+        return key.streamId();
+    }
+
+    /** Follows a completed {@link #saveProgress}, whose version exceeds that of every earlier session. */
+    WriterSession createWriterSession() {
+        return WriterSession.createFingerprinted(formatWriterId(), MIN_SESSION_EPOCH + table.getVersion());
+    }
+
+    /** Returns the end of the sequences under the leases that earlier sessions have not released, or 0. */
+    long getInheritedLeaseEndSequence() {
+        return inheritedLeaseEndSequence;
+    }
+
+    String formatWriterId() {
         return "kafka-%d-%d%s"
                 .formatted(
                         key.producerId(), key.partition(), incarnation == 0 ? "" : "-" + Long.toHexString(incarnation));
@@ -174,6 +204,12 @@ public final class ProducerProgress {
         return listLatestBatches().contains(batch) || overtakenBatches.contains(batch);
     }
 
+    /** Returns whether one of the latest batches has one of these sequences. */
+    boolean overlapsReservation(long firstSequence, int eventCount) {
+        return !batches.isEmpty()
+                && firstSequence + eventCount > listLatestBatches().getFirst().firstSequence;
+    }
+
     /** Returns whether format version 1 has stored these sequences, of whose records it kept no digest. */
     boolean isStoredUnverified(long firstSequence, int eventCount) {
         return firstSequence >= unreservedStartSequence && firstSequence + eventCount <= unreservedEndSequence;
@@ -201,7 +237,7 @@ public final class ProducerProgress {
         epochEnded = true;
     }
 
-    /** Gives up the reserved batches before {@code sequence}, which may be stored in part. */
+    /** Gives up the batches before {@code sequence}, which may be stored in part. */
     void skipBatchesBefore(long sequence) {
         skippedEndSequence = sequence;
         markStored(sequence);
@@ -209,14 +245,22 @@ public final class ProducerProgress {
 
     void markStored(long endSequence) {
         storedEndSequence = Math.max(storedEndSequence, endSequence); // Dependents of a future run in no fixed order.
+        continueAt(Math.max(reservedEndSequence, endSequence));
     }
 
-    CompletableFuture<Void> saveProgress() {
+    /** {@code leaseEndSequence} is 0 if this session has no lease. */
+    CompletableFuture<Void> saveProgress(long leaseEndSequence) {
         var reservations = new Reservations(
                 clusterHash, incarnation, reservedEndSequence, batches, epochEnded, skippedEndSequence);
         List<TableEntry> entries = new ArrayList<>(3);
         entries.add(TableCodec.encode(STORED_KEY, Progress.class, new Progress(storedEndSequence)));
         entries.add(TableCodec.encode(RESERVED_KEY, Reservations.class, reservations));
+        long leasedEnd = Math.max(
+                leaseEndSequence, inheritedLeaseEndSequence > storedEndSequence ? inheritedLeaseEndSequence : 0);
+        entries.add(
+                leasedEnd == 0
+                        ? new TableEntry(LEASED_END_KEY, null)
+                        : TableCodec.encode(LEASED_END_KEY, Progress.class, new Progress(leasedEnd)));
         if (overtakenBatchesChanged) {
             overtakenBatchesChanged = false;
             entries.add(TableCodec.encode(
@@ -239,7 +283,7 @@ public final class ProducerProgress {
         return latestBatches;
     }
 
-    /** Only a new epoch and the first batch of an unknown producer do not follow the last reservation. */
+    /** A new epoch, the first batch of an unknown producer, and those after an inherited lease do not follow the last reservation. */
     private void continueAt(long sequence) {
         if (sequence != reservedEndSequence) {
             batches.clear();

@@ -25,9 +25,14 @@ sealed interface ProducerSession permits KeyedSession, KeyedWindow {
     /** Returns whether no batch is unanswered. */
     boolean isIdle();
 
+    /** Waits briefly if the session is still learning what an earlier one has stored. Returns false if a new session would know more. */
+    default CompletableFuture<Boolean> continueRecovery() {
+        return CompletableFuture.completedFuture(false);
+    }
+
     /** Returns whether the session is ahead of its stream's quota. */
     boolean isThrottled();
 
-    /** Fails the batches in flight. */
-    void close();
+    /** Fails the batches in flight. The result completes, perhaps with a failure, when the next session can be opened. */
+    CompletableFuture<?> close();
 }

@@ -1,0 +1,131 @@
+package io.tierstream.kafka.produce;
+
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.protocol.message.FingerprintMessage;
+import io.tierstream.protocol.message.PartitionMessage;
+import io.tierstream.protocol.runtime.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's right to send batches without an update of its {@link ProducerProgress}. Each update grants it for a time, and for the
+ * sequences up to a limit that the table names. A later session thus knows which sequences may be stored in part, and when
+ * this one has stopped. Confined to its event loop.
+ */
+final class ProducerLease {
+    private static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long RENEWAL_INTERVAL_NANOS = DURATION_NANOS / 4;
+
+    /** Allows for another node's slower clock. */
+    private static final long INHERITED_DURATION_NANOS = DURATION_NANOS + DURATION_NANOS / 20;
+
+    private static final int MAX_UNUSED_SEQUENCE_COUNT = FingerprintMessage.MAX_LISTED_SEQUENCES / 4;
+
+    private final EventLoop loop;
+    private final ProducerProgress progress;
+    private final long openNanos;
+    private @Nullable Grant confirmedGrant;
+    private @Nullable Grant latestGrant;
+    private long savedStoredEndSequence;
+    private long eventCountSinceRenewal;
+    private boolean failed;
+
+    /** It is due for renewal from {@code renewalSequence} on. */
+    private record Grant(long startNanos, long renewalSequence, long endSequence, CompletableFuture<Void> saved) {}
+
+    ProducerLease(EventLoop loop, ProducerProgress progress) {
+        this.loop = loop;
+        this.progress = progress;
+        this.openNanos = loop.getNanos();
+        this.savedStoredEndSequence = progress.getStoredEndSequence();
+    }
+
+    /** Returns whether an update has failed, usually because another session has made one. */
+    boolean hasFailed() {
+        return failed;
+    }
+
+    /** Returns a future that completes when the batch that has just arrived may be sent. */
+    CompletableFuture<Void> coverBatch(long endSequence, int eventCount) {
+        long nowNanos = loop.getNanos();
+        Grant confirmed = confirmedGrant;
+        Grant latest = latestGrant;
+        eventCountSinceRenewal += eventCount;
+        if (latest == null
+                || nowNanos - latest.startNanos >= RENEWAL_INTERVAL_NANOS
+                || endSequence > latest.renewalSequence) {
+            latest = renewLease(nowNanos, endSequence, eventCount);
+        }
+        boolean covered = confirmed != null
+                && nowNanos - confirmed.startNanos < DURATION_NANOS
+                && endSequence <= confirmed.endSequence;
+        return covered ? CompletableFuture.allOf() : latest.saved;
+    }
+
+    /** Returns a future that completes when a later session could find out that the events before {@code endSequence} are stored. */
+    CompletableFuture<Void> coverAcknowledgement(long endSequence) {
+        return endSequence - savedStoredEndSequence <= FingerprintMessage.MAX_LISTED_SEQUENCES
+                ? CompletableFuture.allOf()
+                : saveProgress();
+    }
+
+    /** Returns a future that completes when no earlier session sends a batch that it receives from now on. */
+    CompletableFuture<Void> awaitEarlierLeases() {
+        long remainingNanos = openNanos + INHERITED_DURATION_NANOS - loop.getNanos();
+        if (progress.getInheritedLeaseEndSequence() == 0 || remainingNanos <= 0) {
+            return CompletableFuture.allOf();
+        }
+        var expired = new CompletableFuture<Void>();
+        loop.schedule(remainingNanos, () -> expired.complete(null));
+        return expired;
+    }
+
+    /** Returns the time until the lease expires, which is not positive without one. */
+    long getRemainingNanos() {
+        return latestGrant == null ? 0 : latestGrant.startNanos + DURATION_NANOS - loop.getNanos();
+    }
+
+    /** Makes the table exact. Every batch that was sent must be stored. */
+    CompletableFuture<Void> releaseLease() {
+        if (latestGrant == null) {
+            return CompletableFuture.allOf();
+        }
+        confirmedGrant = null;
+        latestGrant = null;
+        return saveProgress();
+    }
+
+    CompletableFuture<Void> saveProgress() {
+        long storedEndSequence = progress.getStoredEndSequence();
+        return progress.saveProgress(latestGrant == null ? 0 : latestGrant.endSequence)
+                .whenComplete((_, error) -> {
+                    failed |= error != null;
+                    if (error == null) {
+                        savedStoredEndSequence = Math.max(savedStoredEndSequence, storedEndSequence);
+                    }
+                });
+    }
+
+    /** Half of the unused sequences last for two renewal intervals at the present rate, or for two windows of batches. */
+    private Grant renewLease(long nowNanos, long endSequence, int eventCount) {
+        long unusedCount = Math.min(
+                4 * Math.max(eventCountSinceRenewal, (long) PartitionMessage.MAX_RECENT_BATCH_COUNT * eventCount),
+                MAX_UNUSED_SEQUENCE_COUNT);
+        long leaseEndSequence = Math.max(endSequence + unusedCount, latestGrant == null ? 0 : latestGrant.endSequence);
+        var grant = new Grant(nowNanos, endSequence + unusedCount / 2, leaseEndSequence, new CompletableFuture<>());
+        eventCountSinceRenewal = 0;
+        latestGrant = grant;
+        Futures.handleOutcome(
+                loop,
+                saveProgress(),
+                _ -> {
+                    if (latestGrant != null) {
+                        confirmedGrant = grant;
+                    }
+                    grant.saved.complete(null);
+                },
+                grant.saved::completeExceptionally);
+        return grant;
+    }
+}

@@ -1,0 +1,188 @@
+package io.tierstream.kafka;
+
+import static io.tierstream.kafka.SimulatedListeners.TOPIC;
+import static org.apache.kafka.common.protocol.Errors.DUPLICATE_SEQUENCE_NUMBER;
+import static org.apache.kafka.common.protocol.Errors.NONE;
+import static org.apache.kafka.common.protocol.Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+import static org.apache.kafka.common.protocol.Errors.REQUEST_TIMED_OUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.client.partition.TableHandle;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.FingerprintMessage;
+import io.tierstream.protocol.message.TableMessage.Table;
+import io.tierstream.protocol.message.TableMessage.TableEntry;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An idempotent producer of an ordered stream is acknowledged without an update of its table, and another listener continues it. */
+class ProducerLeaseTest {
+    private static final int BATCH_SIZE = SimulatedListeners.KEY_COUNT;
+
+    private final SimulatedListeners listeners = new SimulatedListeners(1, false);
+
+    enum Disturbance {
+        NONE,
+        SPLIT,
+        RESTART,
+        FLUSH,
+        BUCKET_OUTAGE
+    }
+
+    @Test
+    void acknowledgesBatchesWithoutUpdatingTheTable() {
+        produceBatch(0, 0);
+        long version = fetchTable().version();
+
+        assertThat(IntStream.rangeClosed(1, 5).mapToObj(index -> produceBatch(0, index)))
+                .containsOnly(NONE);
+
+        assertThat(fetchTable().version()).isEqualTo(version);
+    }
+
+    @Test
+    void releasesTheLeaseOfAnIdleProducer() {
+        produceBatch(0, 0);
+        assertThat(fetchTable().entries()).extracting(TableEntry::key).contains("leased");
+
+        listeners.world.runFor(Duration.ofSeconds(3));
+
+        assertThat(fetchTable().entries()).extracting(TableEntry::key).doesNotContain("leased");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void continuesAfterTheBatchesThatAKilledListenerHasAcknowledged(Disturbance disturbance) {
+        IntStream.range(0, 4).forEach(index -> produceBatch(0, index));
+        listeners.replaceListener(0);
+        switch (disturbance) {
+            case NONE -> {}
+            case SPLIT ->
+                listeners.awaitResult(
+                        listeners.admin.scaleStream(TOPIC, List.of(Bytes.ofUtf8("1")), List.of(Bytes.ofUtf8("6"))));
+            case RESTART -> listeners.cluster.getNodes().forEach(SimulatedNode::restart);
+            case FLUSH -> listeners.awaitResult(listeners.admin.flushStream(TOPIC));
+            case BUCKET_OUTAGE ->
+                listeners
+                        .cluster
+                        .getObjectStore()
+                        .setReadDelay(_ -> Duration.ofDays(1).toNanos());
+        }
+
+        assertThat(retryBatch(1, 4)).endsWith(NONE).hasSizeLessThanOrEqualTo(disturbance == Disturbance.FLUSH ? 2 : 1);
+        assertThat(produceBatch(1, 2))
+                .as("a retry of which no digest was saved")
+                .isEqualTo(NONE);
+
+        listeners.cluster.getObjectStore().setReadDelay(_ -> 0);
+        assertThat(listeners.readValues()).containsExactlyInAnyOrderElementsOf(createValues(0, 5 * BATCH_SIZE));
+    }
+
+    @Test
+    void refusesOtherRecordsAtTheSequencesOfAKilledListener() {
+        IntStream.range(0, 3).forEach(index -> produceBatch(0, index));
+        listeners.replaceListener(0);
+        List<Integer> otherValues = createValues(100, BATCH_SIZE);
+
+        assertThat(produceValues(1, 2 * BATCH_SIZE, otherValues)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertThat(produceBatch(1, 3)).isEqualTo(NONE);
+        assertThat(produceValues(1, BATCH_SIZE, otherValues)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+
+        assertThat(listeners.readValues()).containsExactlyInAnyOrderElementsOf(createValues(0, 4 * BATCH_SIZE));
+    }
+
+    @Test
+    void waitsForTheRetryOfABatchThatAKilledListenerHasStoredInPart() {
+        storeTwoBatchesInPart();
+
+        assertThat(produceBatch(1, 2)).isEqualTo(REQUEST_TIMED_OUT);
+        assertThat(produceBatch(1, 1)).isEqualTo(NONE);
+        assertThat(produceBatch(1, 2)).isEqualTo(NONE);
+
+        assertThat(listeners.readValues()).containsExactlyInAnyOrderElementsOf(createValues(0, 3 * BATCH_SIZE));
+    }
+
+    /** After {@code OUT_OF_ORDER_SEQUENCE_NUMBER}, the producer would send the stored part again under a new epoch. */
+    @Test
+    void completesAPartlyStoredBatchWhosePredecessorIsGivenUp() {
+        storeTwoBatchesInPart();
+
+        assertThat(retryBatch(1, 2)).containsExactly(REQUEST_TIMED_OUT, REQUEST_TIMED_OUT, DUPLICATE_SEQUENCE_NUMBER);
+
+        assertThat(listeners.readValues())
+                .doesNotHaveDuplicates()
+                .containsAll(createValues(2 * BATCH_SIZE, BATCH_SIZE));
+    }
+
+    @Test
+    void continuesAfterABatchWithMoreEventsThanALookupLists() {
+        int eventCount = FingerprintMessage.MAX_LISTED_SEQUENCES + 1;
+        assertThat(produceValues(0, 0, createValues(0, eventCount))).isEqualTo(NONE);
+        listeners.replaceListener(0);
+
+        assertThat(produceValues(1, eventCount, List.of(eventCount))).isEqualTo(NONE);
+    }
+
+    private void storeTwoBatchesInPart() {
+        produceBatch(0, 0);
+        int containerId = getLayout().segments().getLast().containerId();
+        int nodeId = listeners
+                .loops
+                .getFirst()
+                .getBrokers()
+                .view()
+                .containers()
+                .get(containerId)
+                .nodeId();
+        listeners
+                .world
+                .getNetwork()
+                .blockLink(
+                        listeners.processes.getFirst().getAddress(),
+                        listeners.cluster.getAddresses().get(nodeId - 1));
+        for (int index = 1; index <= 2; index++) {
+            var _ = listeners.sendBatch(0, 0, index * BATCH_SIZE, createValues(index * BATCH_SIZE, BATCH_SIZE));
+        }
+        listeners.world.runFor(Duration.ofMillis(100));
+        listeners.replaceListener(0);
+        assertThat(listeners.readValues()).hasSizeBetween(BATCH_SIZE + 1, 3 * BATCH_SIZE - 1);
+    }
+
+    private Layout getLayout() {
+        return listeners.awaitResult(listeners.admin.getLayout(TOPIC));
+    }
+
+    private Table fetchTable() {
+        String name = "kafka-producer/%d/0/0".formatted(getLayout().stream().streamId());
+        return listeners.awaitResult(TableHandle.fetchTable(listeners.client, 0, name));
+    }
+
+    /** Returns the answers up to the first that is not a timeout. */
+    private List<Errors> retryBatch(int listenerIndex, int batchIndex) {
+        List<Errors> answers = new ArrayList<>();
+        do {
+            answers.add(produceBatch(listenerIndex, batchIndex));
+        } while (answers.getLast() == REQUEST_TIMED_OUT && answers.size() < 10);
+        return answers;
+    }
+
+    private Errors produceBatch(int listenerIndex, int batchIndex) {
+        return produceValues(listenerIndex, batchIndex * BATCH_SIZE, createValues(batchIndex * BATCH_SIZE, BATCH_SIZE));
+    }
+
+    private Errors produceValues(int listenerIndex, int firstSequence, List<Integer> values) {
+        return listeners.awaitResult(listeners.sendBatch(listenerIndex, 0, firstSequence, values));
+    }
+
+    private static List<Integer> createValues(int firstValue, int count) {
+        return IntStream.range(firstValue, firstValue + count).boxed().toList();
+    }
+}
