@@ -80,6 +80,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 - [The Kafka listener](kafka.md)
 - [Kafka consumers of streams that scale](kafka-consumers.md)
 - [The cost of an event from a Kafka producer](kafka-throughput.md)
+- [One round trip for idempotent Kafka producers](producer-leases.md)
 - [Quotas for Kafka producers](kafka-quotas.md)
 - [The HTTP listener](http.md)
 - [A second address, reloaded certificates and node metrics](kubernetes.md)

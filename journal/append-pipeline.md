@@ -68,6 +68,4 @@ interval of `BatchPolicy`, while fewer than eight are uncommitted. Its effect on
   cluster. An index search visits cached pages without yielding.
 - **Plain values make a backlog dearer.** Until a writer has a dictionary, the container decompresses its requests and compresses the entries, which was a third of
   a saturated loop in a profile of a cold start. Skipping that on a busy loop would quadruple the disk writes, and was not tried.
-- **One round trip for idempotent Kafka producers on an ordered stream.** The two other round trips bind a batch's checksum to its sequences before
-  any part is stored, and record that all parts are. A third sequence rule in the pipeline could log the checksum with each part. A producer's gap
-  spans segments, though, so a new listener would have to ask every container for the producer's latest batches before it accepts one.
+- **One round trip for idempotent Kafka producers on an ordered stream** needed no rule in the pipeline after all: see [producer leases](producer-leases.md).

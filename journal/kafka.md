@@ -42,6 +42,8 @@ producer epoch in another segment, and then answered its retry with `INVALID_PRO
 batch, which costs a third round trip to the journal; the reads are pipelined, and their latency was not measured. The read does not
 exclude an epoch that starts between it and the append. That batch is concurrent with the new epoch, and segments keep each key's order.
 
+[Leases](producer-leases.md) have since removed both extra round trips.
+
 Producer ids were first the controller's session epochs. A cluster that is restored from its bucket counts those from 0 again,
 so an id now includes a hash of the cluster id.
 

@@ -1,0 +1,53 @@
+# One round trip for idempotent Kafka producers
+
+## Problem
+
+A batch for an ordered or hashed stream spans segments, and none of them can tell a gap or a reused sequence. The listener therefore wrote the batch's checksum to a
+table, appended the events, and wrote to the table again. The three commits ran one after the other, and a table had one update in flight, so a batch waited for up to five.
+
+The first write fenced other nodes and bound the sequences to the records. The second told a later node that the batch was whole.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Commit the whole batch in one container, and distribute it after the answer | Writes every event twice, and an acknowledged event would not be readable yet |
+| Each container logs the batch's checksum with its part | A third sequence rule, and new state in checkpoints, handoffs and restores |
+| Write the checksum beside the events, and the completion later | A table update for each batch remains. A later node still has to prove that the last batches are whole |
+| Fence every container when the producer changes its node | Exact without clocks, but one unavailable container stops every change, and a fence does not say what was stored |
+| A lease, and a lookup after a failure | Chosen. A batch costs nothing beyond its events |
+
+## Design
+
+An update of the table grants its session 2 s, and the sequences up to a limit that the table names: about 2 s of the producer's rate, and at most 65,536. It is renewed in
+the background every 500 ms, and released when the producer is idle. Meanwhile the session checks sequences in memory.
+
+A session that finds an unreleased lease asks all containers for the producer's fingerprints in that range, journals first.
+
+| A batch at the new session | Answer |
+| --- | --- |
+| All earlier sequences are stored | It continues there. A batch that is stored whole is acknowledged without being sent |
+| One of its sequences names another event | `OUT_OF_ORDER_SEQUENCE_NUMBER`, with nothing sent |
+| It follows a gap | A timeout. If the gap is permanent and the batch is within the lease, it may be stored in part, so it is completed and gets `DUPLICATE_SEQUENCE_NUMBER` |
+| It is older than the session, and no digest was saved | Its fingerprints are looked up |
+| It starts an epoch | It waits until the old lease has expired |
+
+Exactly-once does not depend on the clock or on a complete lookup. The old session acknowledges only what is stored, segments verify resends by their fingerprints, and
+a lookup that misses events causes only a timeout or the code above. The 2 s only keep a node from storing a batch of an epoch that another has already replaced.
+
+A session's epoch is the version of its first update, so it needs no controller.
+
+## Costs
+
+- A fingerprint object now has each event's sequence, in one to three bytes. Without it, a group that straddles the table's last sequence proves nothing.
+- The first batch after 2 s of silence takes two round trips. A longer lease would lengthen the wait of a new epoch.
+- If a node fails, and the events of its last 500 ms are tiered before the producer returns, the lookup needs the bucket. The table alone used to suffice.
+- A producer that reuses sequences while its old node still runs can get timeouts where it got a refusal.
+
+## What the simulator found
+
+- Refusals during a lookup took no time, so a producer used up its attempts before the lookup ended. They now wait for it.
+- One of 300 seeds skipped a gap that the old node had filled under its lease, after the new one had looked. Nothing was lost, but the epoch got `DUPLICATE_SEQUENCE_NUMBER` from then on.
+  A gap now counts as permanent only after a new lookup.
