@@ -62,7 +62,7 @@ public final class KeyedProducer {
         long pipelineId = pipeline.getId(); // It can change while the batch waits for a session.
         if (session != null && !session.hasFailed()) {
             // Only a session that has just learnt what other nodes have stored may take a gap for permanent.
- CompletableFuture<Void> result = session.tryAppend(batch, false, pipeline, pipelineId, abandoned);
+            CompletableFuture<Void> result = session.tryAppend(batch, false, pipeline, pipelineId, abandoned);
             if (result != null) {
                 return result;
             }

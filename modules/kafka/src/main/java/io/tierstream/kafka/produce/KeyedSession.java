@@ -76,7 +76,8 @@ final class KeyedSession implements ProducerSession {
         StoredEvents events = inheritedEvents;
         return events == null
                 ? CompletableFuture.completedFuture(this)
-                : events.awaitCondition(permanentGap ? events::isFinished : events::hasSearchedJournals, MAX_RECOVERY_WAIT)
+                : events.awaitCondition(
+                                permanentGap ? events::isFinished : events::hasSearchedJournals, MAX_RECOVERY_WAIT)
                         .thenApply(reached -> {
                             searchOverdue = !reached;
                             return this;
@@ -103,9 +104,9 @@ final class KeyedSession implements ProducerSession {
                 : inheritedEvents
                         .awaitCondition(inheritedEvents::isFinished, MAX_RECOVERY_WAIT)
                         .thenCompose(finished -> {
- searchOverdue = !finished;
- return progress.detectForeignUpdate();
- })
+                            searchOverdue = !finished;
+                            return progress.detectForeignUpdate();
+                        })
                         .thenApply(updated -> !updated && !hasFailed());
     }
 
