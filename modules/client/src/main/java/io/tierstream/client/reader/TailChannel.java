@@ -1,5 +1,7 @@
 package io.tierstream.client.reader;
 
+import io.tierstream.protocol.event.CompactBlocks;
+import io.tierstream.protocol.message.ReadMessage.CompactEvents;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.tierstream.client.cluster.ClusterClient;
@@ -135,6 +137,8 @@ final class TailChannel implements OwnerConnection.Listener {
             input.defineDictionary(defined.slot(), defined.dictionary());
         } else if (message instanceof CompressedEvents events) {
             input.addBlocks(events.payload(), true, this::handleBlocks);
+        } else if (message instanceof CompactEvents events) {
+            addCompactBlocks(events);
         } else if (message instanceof CreditNeeded needed) {
             input.addTask(() -> {
                 neededBytes = needed.byteCount();
@@ -142,6 +146,16 @@ final class TailChannel implements OwnerConnection.Listener {
             });
         } else {
             input.addTask(() -> handleSubscriptionEnd(message));
+        }
+    }
+
+    private void addCompactBlocks(CompactEvents events) {
+        try {
+            input.addBlocks(CompactBlocks.expandPayload(events.payload()), false, this::handleBlocks);
+        } catch (TierstreamException exception) {
+            input.addTask(() -> reader.fail(exception));
+        } finally {
+            events.release();
         }
     }
 

@@ -59,6 +59,7 @@ public final class AccessRules {
             ReadMessage.DictionaryDefined.class,
             ReadMessage.Events.class,
             ReadMessage.CompressedEvents.class,
+            ReadMessage.CompactEvents.class,
             ReadMessage.TieredSlices.class,
             ReadMessage.SegmentEnd.class,
             ReadMessage.EndTimeReached.class,

@@ -1,5 +1,6 @@
 package io.tierstream.protocol.codec;
 
+import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 
 /** ULEB128 integers, and their zigzag form for signed values. A read of malformed bytes throws an unchecked exception. */
@@ -30,8 +31,24 @@ public final class Varints {
         throw new IllegalArgumentException("a varint is longer than 10 bytes");
     }
 
+    public static long readUnsigned(ByteBuffer input) {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            byte next = input.get();
+            value |= (long) (next & 0x7f) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+        throw new IllegalArgumentException("a varint is longer than 10 bytes");
+    }
+
     public static long readSigned(ByteBuf input) {
-        long value = readUnsigned(input);
+        return decodeSigned(readUnsigned(input));
+    }
+
+    /** Returns the signed value of a zigzag form. */
+    public static long decodeSigned(long value) {
         return (value >>> 1) ^ -(value & 1);
     }
 }

@@ -80,6 +80,15 @@ public sealed interface ReadMessage extends Message {
         }
     }
 
+    /** The blocks of an {@link Events} as {@code CompactBlocks}. Their original length counts against the credit. */
+    @TypeId(1300)
+    record CompactEvents(ByteBuf payload) implements ReadMessage {
+        @Override
+        public void release() {
+            payload.release();
+        }
+    }
+
     /**
      * The next events of the segment are in object storage. The reader fetches these consecutive slices, of which the
      * first may start before its position, and then subscribes again at the end of the last one. If the subscription

@@ -1,5 +1,6 @@
 package io.tierstream.store.log;
 
+import io.tierstream.protocol.event.CompactBlocks;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
@@ -10,7 +11,7 @@ import java.util.Arrays;
 /** Writes {@link CompactBlocks}. It works on {@link ByteBuffer}s, whose accessors cost a fraction of Netty's. Not thread-safe. */
 final class BlockCompactor {
     /** The most by which a block can grow: 8 bytes in its header, and one for each record of over 2 MiB. */
-    static final int MAX_BLOCK_GROWTH_BYTES = 16;
+    private static final int MAX_BLOCK_GROWTH_BYTES = 16;
 
     private static final int INITIAL_SEGMENT_COUNT = 64;
 
@@ -18,6 +19,11 @@ final class BlockCompactor {
 
     /** By segment number, the index of the segment's last record. */
     private int[] recordIndexes = new int[INITIAL_SEGMENT_COUNT];
+
+    /** Returns the most bytes that the encoding of a payload with {@code blockCount} blocks can have. */
+    static int computeCapacity(int payloadLength, int blockCount) {
+        return CompactBlocks.HEADER_BYTES + payloadLength + blockCount * MAX_BLOCK_GROWTH_BYTES;
+    }
 
     /**
      * Appends the encoding of {@code payload} to {@code output}, which is contiguous and has the capacity for it. Each segment's

@@ -1,5 +1,7 @@
 package io.tierstream.store.log;
 
+import io.tierstream.protocol.event.EventBlock;
+import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.ReferenceCountUtil;
 import io.tierstream.protocol.codec.AdaptiveCompressor;
@@ -82,6 +84,28 @@ public final class EntryCompressor {
                 : null;
     }
 
+    /**
+     * Returns {@code blocks}, which it borrows, as {@code CompactBlocks} that the caller owns, or null if they are too few or too long.
+     * Each segment's blocks must have consecutive offsets.
+     */
+    public @Nullable ByteBuf tryCompactBlocks(ByteBuf blocks) {
+        ByteBuffer view = blocks.nioBuffer().slice();
+        int length = view.limit();
+        int pushedBlockCount = 0;
+        int pushedEventCount = 0;
+        for (int index = 0; index < length; index += EventBlock.getLength(view, index)) {
+            pushedBlockCount++;
+            pushedEventCount += EventBlock.getEventCount(view, index);
+        }
+        if (!isWorthCompacting(length, pushedEventCount)) {
+            return null;
+        }
+        int capacity = BlockCompactor.computeCapacity(length, pushedBlockCount);
+        ByteBuf payload = blocks.alloc().directBuffer(capacity, capacity);
+        compactor.compactPayload(blocks, length, payload);
+        return payload;
+    }
+
     /** Notes the next block of the open entry. */
     void addBlock(AcceptedEvents events) {
         Bytes kafkaBatch = events.getKafkaBatch();
@@ -107,9 +131,7 @@ public final class EntryCompressor {
         } else if (!isUseful(blocksLength, LogEntry.getPlainLength(entry))) {
             stored = tryCompressPayload(entryIndex, entry, blocksLength);
         }
-        if (stored == null
-                && eventCount >= MIN_COMPACTED_EVENT_COUNT
-                && blocksLength / eventCount <= MAX_COMPACTED_EVENT_BYTES) {
+        if (stored == null && isWorthCompacting(blocksLength, eventCount)) {
             stored = LogEntry.copyCompact(entry, blockCount, compactor);
         }
         kafkaSources.clear();
@@ -124,6 +146,10 @@ public final class EntryCompressor {
         while (!blocksByEntryIndex.isEmpty() && blocksByEntryIndex.firstLongKey() < endIndex) {
             ReferenceCountUtil.release(blocksByEntryIndex.removeFirst().payload);
         }
+    }
+
+    private static boolean isWorthCompacting(int blocksLength, int eventCount) {
+        return eventCount >= MIN_COMPACTED_EVENT_COUNT && blocksLength / eventCount <= MAX_COMPACTED_EVENT_BYTES;
     }
 
     private static boolean isUseful(int length, int originalLength) {

@@ -1,5 +1,6 @@
 package io.tierstream.store.log;
 
+import io.tierstream.protocol.event.CompactBlocks;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.CompressedPayload;
 import io.tierstream.protocol.codec.FlatBuffer;
@@ -130,8 +131,7 @@ public final class LogEntry {
 
     /** Returns a copy of {@code entry}, which has {@code blockCount} blocks, as {@link CompactBlocks}. */
     static ByteBuf copyCompact(ByteBuf entry, int blockCount, BlockCompactor compactor) {
-        int capacity =
-                entry.readableBytes() + CompactBlocks.HEADER_BYTES + blockCount * BlockCompactor.MAX_BLOCK_GROWTH_BYTES;
+        int capacity = BlockCompactor.computeCapacity(entry.readableBytes(), blockCount);
         ByteBuf copy = entry.alloc().directBuffer(capacity, capacity).writerIndex(HEADER_BYTES);
         compactor.compactPayload(slicePayload(entry), getBlocksEndIndex(entry) - getBlocksIndex(entry), copy);
         setHeader(copy, 0, getCheckpointIndex(entry), copy.writerIndex() - HEADER_BYTES, getFlags(entry) | COMPACT);
@@ -150,7 +150,7 @@ public final class LogEntry {
         ByteBuf copy;
         if ((flags & COMPACT) != 0) {
             copy = startCopy(entry, CompactBlocks.getOriginalLength(payload), flags & PACKED);
-            CompactBlocks.expandPayload(FlatBuffer.borrowView(payload), copy);
+            CompactBlocks.expandPayload(payload, copy);
         } else {
             copy = startCopy(entry, CompressedPayload.getOriginalLength(payload), flags & PACKED);
             CompressedPayload.decompressInto(payload, copy);

@@ -1,5 +1,6 @@
 package io.tierstream.store.read;
 
+import io.tierstream.protocol.message.ReadMessage.CompactEvents;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.tierstream.protocol.message.Message;
@@ -71,7 +72,7 @@ final class PushBuilder {
             if (compressed != null) {
                 blocks.release();
             }
-            sendMessage(compressed == null ? new Events(blocks) : new CompressedEvents(compressed));
+            sendMessage(compressed == null ? createPush(blocks) : new CompressedEvents(compressed));
         }
         selectedRanges.clear();
         selectedBytes = 0;
@@ -82,8 +83,19 @@ final class PushBuilder {
         ByteBuf blocks = pendingBlocks;
         pendingBlocks = null;
         if (blocks != null) {
-            connection.send(new Events(blocks));
+            connection.send(createPush(blocks));
         }
+    }
+
+    /** Takes ownership of {@code blocks}. */
+    private Message createPush(ByteBuf blocks) {
+        boolean compacted = !connection.isInProcess() && memory.mayCopyPush(blocks.readableBytes());
+        ByteBuf payload = compacted ? context.writer().getCompressor().tryCompactBlocks(blocks) : null;
+        if (payload == null) {
+            return new Events(blocks);
+        }
+        blocks.release();
+        return new CompactEvents(payload);
     }
 
     private void mergeSelectedBlocks(ByteBuf entry) {
