@@ -1,0 +1,6 @@
+# Bytes and packets on separate machines
+
+## The first question
+
+A server sends 103 MB/s in 26,800 packets a second, and its two network stages take five times a bare round trip. Which costs the latency: bytes, packets,
+bursts, or TCP's congestion control? Six servers at 500,000 events/s with 64 writers have the same traffic as each of 24 at 2,000,000, so they can answer it.
