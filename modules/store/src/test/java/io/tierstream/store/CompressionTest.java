@@ -2,6 +2,8 @@ package io.tierstream.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.protocol.message.ReadMessage.CompactEvents;
+import io.tierstream.protocol.event.CompactBlocks;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.CompressedPayload;
 import io.tierstream.protocol.event.AppendBatch;
@@ -54,6 +56,19 @@ class CompressionTest extends StoreFixture {
                 .endsWith(rightEvents);
         assertThat(leftReader.received.getMessages(CompressedEvents.class)).hasSize(1);
         assertThat(wholeReader.received.getMessages(CompressedEvents.class)).hasSize(1);
+    }
+
+    @Test
+    void compactsThePushOfSmallEvents() {
+        TestConnection reader = connect().subscribe(ROOT, 0, UNLIMITED_CREDIT);
+        String[] events = IntStream.range(0, 8).mapToObj(index -> "truck-100" + index).toArray(String[]::new);
+
+        connect().openWriter(SESSION).append(ROOT, events);
+
+        assertThat(reader.getEvents()).containsExactly(events);
+        ByteBuf payload =
+                reader.received.getMessages(CompactEvents.class).getFirst().payload();
+        assertThat(payload.readableBytes()).isLessThan(CompactBlocks.getOriginalLength(payload) * 3 / 4);
     }
 
     @Test

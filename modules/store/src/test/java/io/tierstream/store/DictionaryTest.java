@@ -3,6 +3,8 @@ package io.tierstream.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.protocol.event.CompactBlocks;
+import io.tierstream.protocol.message.ReadMessage.CompactEvents;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.chunk.DecodedSlice;
@@ -92,9 +94,10 @@ class DictionaryTest extends StoreFixture {
 
         reader.send(new GrantCredit(UNLIMITED_CREDIT));
 
-        int pushedBytes = reader.received.getMessages(Events.class).stream()
-                .mapToInt(events -> events.blocks().readableBytes())
+        int pushedBytes = reader.received.getMessages(CompactEvents.class).stream()
+                .mapToInt(events -> CompactBlocks.getOriginalLength(events.payload()))
                 .sum();
+        assertThat(reader.received.getMessages(Events.class)).isEmpty();
         assertThat(pushedBytes).isLessThan(batchCount * EVENT_COUNT * TEMPLATE.length() / 5);
         assertThat(reader.getEvents()).hasSize(batchCount * EVENT_COUNT);
     }

@@ -1,5 +1,7 @@
 package io.tierstream.store;
 
+import io.tierstream.protocol.event.CompactBlocks;
+import io.tierstream.protocol.message.ReadMessage.CompactEvents;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.codec.CompressedPayload;
@@ -190,6 +192,7 @@ final class TestConnection {
             }
             ByteBuf payload = switch (message) {
                 case Events events -> unpackBlocks(events.blocks(), dictionariesBySlot);
+                case CompactEvents events -> unpackBlocks(expandToHeap(events.payload()), dictionariesBySlot);
                 case CompressedEvents events -> decompressToHeap(events.payload());
                 default -> Unpooled.EMPTY_BUFFER;
             };
@@ -197,6 +200,12 @@ final class TestConnection {
                 blocks.add(payload.readSlice(EventBlock.getLength(payload, payload.readerIndex())));
             }
         }
+        return blocks;
+    }
+
+    private static ByteBuf expandToHeap(ByteBuf payload) {
+        ByteBuf blocks = Unpooled.buffer(CompactBlocks.getOriginalLength(payload));
+        CompactBlocks.expandPayload(payload, blocks);
         return blocks;
     }
 

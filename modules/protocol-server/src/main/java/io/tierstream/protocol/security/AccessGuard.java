@@ -174,6 +174,11 @@ final class AccessGuard implements Connection, ConnectionHandler {
     }
 
     @Override
+    public boolean isOnSameHost() {
+        return connection.isOnSameHost();
+    }
+
+    @Override
     public long getQueuedBytes() {
         return connection.getQueuedBytes();
     }

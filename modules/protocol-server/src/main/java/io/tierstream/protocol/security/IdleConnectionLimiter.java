@@ -177,6 +177,11 @@ public final class IdleConnectionLimiter {
         }
 
         @Override
+        public boolean isOnSameHost() {
+            return delegate.isOnSameHost();
+        }
+
+        @Override
         public void close() {
             scope.removeConnection(this);
             delegate.close();

@@ -162,6 +162,13 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
     }
 
     @Override
+    public boolean isOnSameHost() {
+        return channel != null
+                && channel.remoteAddress() instanceof InetSocketAddress peer
+                && peer.getAddress().isLoopbackAddress();
+    }
+
+    @Override
     public boolean isFromNode() {
         return peerKind == PeerKind.NODE;
     }

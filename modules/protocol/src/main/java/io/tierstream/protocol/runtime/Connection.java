@@ -48,6 +48,11 @@ public interface Connection {
         return false;
     }
 
+    /** Returns whether the peer is in this process or has a loopback address, so that a byte costs less than removing it would. */
+    default boolean isOnSameHost() {
+        return isInProcess();
+    }
+
     /** Returns whether the peer of an accepted connection is this process, or has presented a node's certificate. */
     default boolean isFromNode() {
         return false;

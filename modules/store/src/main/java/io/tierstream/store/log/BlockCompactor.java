@@ -20,14 +20,17 @@ final class BlockCompactor {
     /** By segment number, the index of the segment's last record. */
     private int[] recordIndexes = new int[INITIAL_SEGMENT_COUNT];
 
+    /** By segment number, the offset after its last block. */
+    private long[] endOffsets = new long[INITIAL_SEGMENT_COUNT];
+
     /** Returns the most bytes that the encoding of a payload with {@code blockCount} blocks can have. */
     static int computeCapacity(int payloadLength, int blockCount) {
         return CompactBlocks.HEADER_BYTES + payloadLength + blockCount * MAX_BLOCK_GROWTH_BYTES;
     }
 
     /**
-     * Appends the encoding of {@code payload} to {@code output}, which is contiguous and has the capacity for it. Each segment's
-     * blocks must have consecutive offsets.
+     * Appends the encoding of {@code payload} to {@code output}, which is contiguous and has the capacity for it. A segment whose
+     * offsets are not consecutive gets a new number at each gap.
      */
     void compactPayload(ByteBuf payload, int blocksLength, ByteBuf output) {
         ByteBuffer source = payload.nioBuffer().slice();
@@ -46,14 +49,18 @@ final class BlockCompactor {
     private int compactBlocks(ByteBuffer source, int blocksLength, ByteBuffer target) {
         int position = CompactBlocks.HEADER_BYTES;
         int previousRecordIndex = -1;
+        int segmentCount = 0;
         long lastNewSegmentId = 0;
         long previousTimeMicros = 0;
         long previousSequence = 0;
         int previousSessionNumber = 0;
         for (int index = 0; index < blocksLength; ) {
             long segmentId = EventBlock.getSegmentId(source, index);
-            int segmentCount = numbersBySegmentId.size();
+            long firstOffset = EventBlock.getFirstOffset(source, index);
             int segmentNumber = numbersBySegmentId.getOrDefault(segmentId, segmentCount);
+            if (segmentNumber < segmentCount && endOffsets[segmentNumber] != firstOffset) {
+                segmentNumber = segmentCount;
+            }
             long timeMicros = EventBlock.getAppendTimeMicros(source, index);
             int sessionNumber = EventBlock.getSessionNumber(source, index);
             int eventCount = EventBlock.getEventCount(source, index);
@@ -63,9 +70,9 @@ final class BlockCompactor {
                     | (eventCount == 1 ? 0 : CompactBlocks.EVENT_COUNT);
             position = putUnsigned(target, position, (long) segmentNumber << CompactBlocks.FLAG_BITS | flags);
             if (segmentNumber == segmentCount) {
-                addSegment(segmentId, segmentNumber);
+                addSegment(segmentId, segmentCount++);
                 position = putSigned(target, position, segmentId - lastNewSegmentId);
-                position = putUnsigned(target, position, EventBlock.getFirstOffset(source, index));
+                position = putUnsigned(target, position, firstOffset);
                 lastNewSegmentId = segmentId;
             } else {
                 previousRecordIndex = recordIndexes[segmentNumber];
@@ -90,6 +97,7 @@ final class BlockCompactor {
                 index += EventRecord.Cursor.getLength(source, index);
             }
             recordIndexes[segmentNumber] = previousRecordIndex;
+            endOffsets[segmentNumber] = firstOffset + eventCount;
         }
         return position;
     }
@@ -98,6 +106,7 @@ final class BlockCompactor {
         numbersBySegmentId.put(segmentId, segmentNumber);
         if (segmentNumber == recordIndexes.length) {
             recordIndexes = Arrays.copyOf(recordIndexes, 2 * segmentNumber);
+            endOffsets = Arrays.copyOf(endOffsets, 2 * segmentNumber);
         }
     }
 

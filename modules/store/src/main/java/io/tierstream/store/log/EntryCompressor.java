@@ -84,10 +84,7 @@ public final class EntryCompressor {
                 : null;
     }
 
-    /**
-     * Returns {@code blocks}, which it borrows, as {@code CompactBlocks} that the caller owns, or null if they are too few or too long.
-     * Each segment's blocks must have consecutive offsets.
-     */
+    /** Returns the borrowed {@code blocks} as {@code CompactBlocks} that the caller owns, or null if the events are too few or too long. */
     public @Nullable ByteBuf tryCompactBlocks(ByteBuf blocks) {
         ByteBuffer view = blocks.nioBuffer().slice();
         int length = view.limit();

@@ -89,7 +89,7 @@ final class PushBuilder {
 
     /** Takes ownership of {@code blocks}. */
     private Message createPush(ByteBuf blocks) {
-        boolean compacted = !connection.isInProcess() && memory.mayCopyPush(blocks.readableBytes());
+        boolean compacted = !connection.isOnSameHost() && memory.mayCopyPush(blocks.readableBytes());
         ByteBuf payload = compacted ? context.writer().getCompressor().tryCompactBlocks(blocks) : null;
         if (payload == null) {
             return new Events(blocks);

@@ -2,6 +2,9 @@ package io.tierstream.store.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.event.CompactBlocks;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -33,7 +36,7 @@ class CompactBlocksTest {
                 long segmentId = segmentIds[random.nextInt(segmentIds.length)];
                 long offset = offsetsBySegmentId.computeIfAbsent(segmentId, _ -> createNumber(random) >>> 2);
                 int eventCount = random.nextBoolean() ? 1 : 1 + random.nextInt(5);
-                offsetsBySegmentId.put(segmentId, offset + eventCount);
+                offsetsBySegmentId.put(segmentId, offset + eventCount + (random.nextInt(10) == 0 ? 1 : 0));
                 int blockIndex = entry.writerIndex();
                 EventBlock.writeHeader(
                         entry, 0, eventCount, segmentId, offset, createNumber(random), createNumber(random), (int)
@@ -71,6 +74,27 @@ class CompactBlocksTest {
 
         assertThat(LogEntry.copyCompact(entry, blockCount, compactor).readableBytes())
                 .isLessThan(blockCount * (valueLength + 12));
+    }
+
+    @Test
+    void refusesEveryTruncatedPayloadAndAnExcessiveLength() {
+        var random = new Random(1);
+        ByteBuf blocks = Unpooled.buffer();
+        for (int offset = 0; offset < 8; offset++) {
+            byte[] record = createRecord(random);
+            EventBlock.writeHeader(blocks, record.length, 1, offset % 2, offset / 2, offset, offset, 1);
+            blocks.writeBytes(record);
+        }
+        ByteBuf payload = Unpooled.buffer(BlockCompactor.computeCapacity(blocks.readableBytes(), 8));
+        compactor.compactPayload(blocks, blocks.readableBytes(), payload);
+
+        assertThat(CompactBlocks.expandPayload(payload)).isEqualTo(blocks);
+        for (int length = 0; length < payload.readableBytes(); length++) {
+            ByteBuf truncated = payload.slice(0, length);
+            assertThatThrownBy(() -> CompactBlocks.expandPayload(truncated)).isInstanceOf(TierstreamException.class);
+        }
+        assertThatThrownBy(() -> CompactBlocks.expandPayload(payload.setInt(0, Integer.MAX_VALUE)))
+                .hasMessageContaining("originalLength=" + Integer.MAX_VALUE);
     }
 
     private static ByteBuf startEntry(boolean direct) {
