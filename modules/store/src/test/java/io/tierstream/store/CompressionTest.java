@@ -61,7 +61,7 @@ class CompressionTest extends StoreFixture {
     @Test
     void compactsThePushOfSmallEvents() {
         TestConnection reader = connect().subscribe(ROOT, 0, UNLIMITED_CREDIT);
-        String[] events = IntStream.range(0, 8).mapToObj(index -> "truck-100" + index).toArray(String[]::new);
+        String[] events = IntStream.range(0, 8).mapToObj(index -> "truck-100:" + index).toArray(String[]::new);
 
         connect().openWriter(SESSION).append(ROOT, events);
 

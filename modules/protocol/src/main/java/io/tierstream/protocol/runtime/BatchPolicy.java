@@ -24,6 +24,11 @@ public final class BatchPolicy {
 
     private static final long PUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
+    /** The readers of a container beyond which its pushes are further apart, up to {@link #MAX_PUSH_INTERVAL_NANOS}. */
+    private static final int MAX_UNSCALED_READER_COUNT = 5;
+
+    private static final long MAX_PUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     /** Events a second. Below it, a container can afford a request and an entry for each event. */
     private static final Ramp BUSY_RAMP = new Ramp(8_000, 24_000);
 
@@ -50,6 +55,7 @@ public final class BatchPolicy {
      * The least times between the batches of one container. The first batch after a longer silence is not delayed.
      *
      * @param requestNanos for a client that appends to few containers; see {@link #computeRoundNanos}
+     * @param pushNanos for few readers; see {@link #computePushNanos}
      */
     public record Intervals(long requestNanos, long cutNanos, long pushNanos) {
         public static final Intervals NONE = new Intervals(0, 0, 0);
@@ -83,6 +89,12 @@ public final class BatchPolicy {
         double factor = Math.max(containerCount / MAX_UNSCALED_CONTAINER_COUNT, 1);
         // The root undoes that of the event rate, which more containers divide.
         return Math.min((long) (requestNanos * factor * Math.sqrt(factor)), maxDelayNanos);
+    }
+
+    /** Returns the interval between a container's pushes. Each reader costs a packet and half an acknowledgement for each push. */
+    public static long computePushNanos(long pushNanos, int readerCount) {
+        double factor = Math.max((double) readerCount / MAX_UNSCALED_READER_COUNT, 1);
+        return Math.min((long) (pushNanos * factor), MAX_PUSH_INTERVAL_NANOS);
     }
 
     /** Returns the time whose deliveries a connection may have in flight, given its round trip without the wait at the container. */

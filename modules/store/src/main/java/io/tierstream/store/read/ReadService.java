@@ -1,5 +1,6 @@
 package io.tierstream.store.read;
 
+import io.tierstream.protocol.runtime.BatchPolicy;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.Timer;
 import io.tierstream.store.catalog.Catalog;
@@ -54,13 +55,13 @@ public final class ReadService {
 
     /**
      * Pushes newly committed events and seals to every reader that has credit. A push costs a socket call for each reader, so
-     * pushes are at least {@code intervalNanos} apart.
+     * pushes are at least {@code intervalNanos} apart, and further with many readers.
      */
     public void onCommitted(long intervalNanos) {
         if (pushTimer != null) {
             return;
         }
-        long delayNanos = lastPushNanos + intervalNanos - context.loop().getNanos();
+        long delayNanos = lastPushNanos + BatchPolicy.computePushNanos(intervalNanos, cursors.size()) - context.loop().getNanos();
         if (delayNanos > 0 && !cursors.isEmpty()) {
             pushTimer = context.loop().schedule(delayNanos, this::pushEvents);
         } else {

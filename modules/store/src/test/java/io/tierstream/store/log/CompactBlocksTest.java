@@ -88,7 +88,9 @@ class CompactBlocksTest {
         ByteBuf payload = Unpooled.buffer(BlockCompactor.computeCapacity(blocks.readableBytes(), 8));
         compactor.compactPayload(blocks, blocks.readableBytes(), payload);
 
-        assertThat(CompactBlocks.expandPayload(payload)).isEqualTo(blocks);
+        ByteBuf expanded = CompactBlocks.expandPayload(payload);
+        assertThat(expanded).isEqualTo(blocks);
+        expanded.release();
         for (int length = 0; length < payload.readableBytes(); length++) {
             ByteBuf truncated = payload.slice(0, length);
             assertThatThrownBy(() -> CompactBlocks.expandPayload(truncated)).isInstanceOf(TierstreamException.class);
