@@ -68,7 +68,8 @@ class CompressionTest extends StoreFixture {
         assertThat(reader.getEvents()).containsExactly(events);
         ByteBuf payload =
                 reader.received.getMessages(CompactEvents.class).getFirst().payload();
-        assertThat(payload.readableBytes()).isLessThan(CompactBlocks.getOriginalLength(payload) * 3 / 4);
+        assertThat(CompactBlocks.getOriginalLength(payload) - payload.readableBytes())
+                .isGreaterThan(events.length * "truck-100".length());
     }
 
     @Test
