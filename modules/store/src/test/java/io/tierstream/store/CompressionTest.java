@@ -2,13 +2,13 @@ package io.tierstream.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierstream.protocol.message.ReadMessage.CompactEvents;
-import io.tierstream.protocol.event.CompactBlocks;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.CompressedPayload;
 import io.tierstream.protocol.event.AppendBatch;
+import io.tierstream.protocol.event.CompactBlocks;
 import io.tierstream.protocol.message.AppendMessage.CompressedAppend;
 import io.tierstream.protocol.message.Message.Failure;
+import io.tierstream.protocol.message.ReadMessage.CompactEvents;
 import io.tierstream.protocol.message.ReadMessage.CompressedEvents;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
 import io.tierstream.protocol.model.ErrorCode;
@@ -61,7 +61,8 @@ class CompressionTest extends StoreFixture {
     @Test
     void compactsThePushOfSmallEvents() {
         TestConnection reader = connect().subscribe(ROOT, 0, UNLIMITED_CREDIT);
-        String[] events = IntStream.range(0, 8).mapToObj(index -> "truck-100:" + index).toArray(String[]::new);
+        String[] events =
+                IntStream.range(0, 8).mapToObj(index -> "truck-100:" + index).toArray(String[]::new);
 
         connect().openWriter(SESSION).append(ROOT, events);
 

@@ -1,12 +1,11 @@
 package io.tierstream.store;
 
-import io.tierstream.protocol.event.CompactBlocks;
-import io.tierstream.protocol.message.ReadMessage.CompactEvents;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.codec.CompressedPayload;
 import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.event.AppendBatch;
+import io.tierstream.protocol.event.CompactBlocks;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.event.PackedRecords;
@@ -18,6 +17,7 @@ import io.tierstream.protocol.message.AppendMessage.Refusal;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
+import io.tierstream.protocol.message.ReadMessage.CompactEvents;
 import io.tierstream.protocol.message.ReadMessage.CompressedEvents;
 import io.tierstream.protocol.message.ReadMessage.DictionaryDefined;
 import io.tierstream.protocol.message.ReadMessage.Events;

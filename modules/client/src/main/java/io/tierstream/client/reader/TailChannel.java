@@ -1,14 +1,14 @@
 package io.tierstream.client.reader;
 
-import io.tierstream.protocol.event.CompactBlocks;
-import io.tierstream.protocol.message.ReadMessage.CompactEvents;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.OwnerConnection;
+import io.tierstream.protocol.event.CompactBlocks;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.ReadMessage;
+import io.tierstream.protocol.message.ReadMessage.CompactEvents;
 import io.tierstream.protocol.message.ReadMessage.CompressedEvents;
 import io.tierstream.protocol.message.ReadMessage.CreditNeeded;
 import io.tierstream.protocol.message.ReadMessage.DictionaryDefined;

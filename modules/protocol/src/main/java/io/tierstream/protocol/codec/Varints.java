@@ -1,7 +1,7 @@
 package io.tierstream.protocol.codec;
 
-import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 
 /** ULEB128 integers, and their zigzag form for signed values. A read of malformed bytes throws an unchecked exception. */
 public final class Varints {

@@ -1,7 +1,7 @@
 package io.tierstream.protocol.event;
 
-import io.tierstream.protocol.codec.Varints;
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.codec.Varints;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.TierstreamException;
@@ -99,7 +99,8 @@ public final class CompactBlocks {
                 | BufferOverflowException exception) {
             throw new TierstreamException(
                     ErrorCode.DATA_CORRUPT,
-                    "compact blocks with originalLength=%d are malformed at index=%d".formatted(length, source.position()),
+                    "compact blocks with originalLength=%d are malformed at index=%d"
+                            .formatted(length, source.position()),
                     exception);
         }
         output.writerIndex(output.writerIndex() + length);
@@ -121,7 +122,10 @@ public final class CompactBlocks {
             sequence += readSigned();
             int blockIndex = target.position();
             target.putInt(0).putInt(eventCount).putLong(segmentIds[segmentNumber]);
-            target.putLong(nextOffsets[segmentNumber]).putLong(timeMicros).putLong(sequence).putInt(sessionNumber);
+            target.putLong(nextOffsets[segmentNumber])
+                    .putLong(timeMicros)
+                    .putLong(sequence)
+                    .putInt(sessionNumber);
             nextOffsets[segmentNumber] += eventCount;
             keyIndex = keyIndexes[segmentNumber];
             for (int count = 0; count < eventCount; count++) {

@@ -1,7 +1,7 @@
 package io.tierstream.store.log;
 
-import io.tierstream.protocol.event.CompactBlocks;
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.event.CompactBlocks;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;

@@ -1,15 +1,15 @@
 package io.tierstream.store.log;
 
-import io.tierstream.protocol.event.EventBlock;
-import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.ReferenceCountUtil;
 import io.tierstream.protocol.codec.AdaptiveCompressor;
 import io.tierstream.protocol.codec.PackedValue;
+import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.store.log.PackedBlocks.KafkaSource;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.tierstream.store.log;
 
-import io.tierstream.protocol.event.CompactBlocks;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.CompressedPayload;
 import io.tierstream.protocol.codec.FlatBuffer;
 import io.tierstream.protocol.codec.RecordCodec;
+import io.tierstream.protocol.event.CompactBlocks;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.protocol.schema.Since;

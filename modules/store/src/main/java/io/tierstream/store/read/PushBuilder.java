@@ -1,9 +1,9 @@
 package io.tierstream.store.read;
 
-import io.tierstream.protocol.message.ReadMessage.CompactEvents;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.message.ReadMessage.CompactEvents;
 import io.tierstream.protocol.message.ReadMessage.CompressedEvents;
 import io.tierstream.protocol.message.ReadMessage.Events;
 import io.tierstream.protocol.runtime.Connection;

@@ -61,7 +61,9 @@ public final class ReadService {
         if (pushTimer != null) {
             return;
         }
-        long delayNanos = lastPushNanos + BatchPolicy.computePushNanos(intervalNanos, cursors.size()) - context.loop().getNanos();
+        long delayNanos = lastPushNanos
+                + BatchPolicy.computePushNanos(intervalNanos, cursors.size())
+                - context.loop().getNanos();
         if (delayNanos > 0 && !cursors.isEmpty()) {
             pushTimer = context.loop().schedule(delayNanos, this::pushEvents);
         } else {

@@ -1,17 +1,17 @@
 package io.tierstream.store.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.event.CompactBlocks;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tierstream.protocol.event.CompactBlocks;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.event.Header;
 import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.TierstreamException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
