@@ -36,6 +36,12 @@ public record PageIndex(List<Boundary> boundaries) {
         return length == 0 ? null : slice.withByteRange(slice.byteLength() - length, length, slice.pageIndexChecksum());
     }
 
+    /** Returns the byte range of all columns of {@code slice} before the values. */
+    public Slice locateLeadingColumns(Slice slice) {
+        Boundary first = boundaries.get(0);
+        return slice.withByteRange(0, first.byteIndex(), first.checksum());
+    }
+
     /** Selects the pages of {@code slice} that may hold a key of {@code keys}. Returns null if there is none. */
     public @Nullable Selection selectPages(Slice slice, KeyRange keys) {
         int startIndex = 0;
@@ -52,13 +58,12 @@ public record PageIndex(List<Boundary> boundaries) {
         if (startIndex == endIndex) {
             return null;
         }
-        Boundary first = boundaries.get(0);
         Boundary start = boundaries.get(startIndex);
         Boundary end = boundaries.get(endIndex);
         int length = end.byteIndex() - start.byteIndex();
         int checksum = Checksums.computeSuffixChecksum(start.checksum(), end.checksum(), length);
         return new Selection(
-                slice.withByteRange(0, first.byteIndex(), first.checksum()),
+                locateLeadingColumns(slice),
                 slice.withByteRange(start.byteIndex(), length, checksum),
                 start.rowIndex(),
                 end.rowIndex());

@@ -80,10 +80,7 @@ public final class SliceReader {
             Slice slice, ByteBuf input, ByteBuf valueInput, int startRowIndex, int endRowIndex, int trailerLength) {
         try (var pages = new PageReader(input);
                 var valuePages = new PageReader(valueInput)) {
-            SliceChecks.checkEqual("slice magic", input.readMedium(), ChunkFormat.SLICE_MAGIC);
-            int version = SliceChecks.checkRange(
-                    "format version", input.readUnsignedByte(), ChunkFormat.VERSION, ChunkFormat.SHREDDED_VERSION);
-            SliceChecks.checkRange("eventCount", slice.eventCount(), 1, PageReader.MAX_ENTRY_COUNT);
+            int version = readVersion(slice, input);
             DecodedSlice decoded = readColumns(
                     slice,
                     new ColumnReader(pages, slice.eventCount()),
@@ -103,6 +100,15 @@ public final class SliceReader {
                 | TierstreamException exception) {
             throw createCorruptionError(slice, String.valueOf(exception.getMessage()), exception);
         }
+    }
+
+    /** Reads and checks the start of a slice. */
+    static int readVersion(Slice slice, ByteBuf input) {
+        SliceChecks.checkEqual("slice magic", input.readMedium(), ChunkFormat.SLICE_MAGIC);
+        int version = SliceChecks.checkRange(
+                "format version", input.readUnsignedByte(), ChunkFormat.VERSION, ChunkFormat.SHREDDED_VERSION);
+        SliceChecks.checkRange("eventCount", slice.eventCount(), 1, PageReader.MAX_ENTRY_COUNT);
+        return version;
     }
 
     /** {@code sectionInput} is the input of {@code valueColumn} if a shredded section follows that. */
@@ -171,7 +177,7 @@ public final class SliceReader {
         return rowIndexes;
     }
 
-    private static TierstreamException createCorruptionError(Slice slice, String detail, @Nullable Throwable cause) {
+    static TierstreamException createCorruptionError(Slice slice, String detail, @Nullable Throwable cause) {
         return new TierstreamException(
                 ErrorCode.DATA_CORRUPT,
                 "slice at byteOffset=%d of objectKey=%s is corrupt: %s"

@@ -1,5 +1,7 @@
 package io.tierstream.cli;
 
+import java.util.stream.Stream;
+
 import io.tierstream.cli.output.StandardOutput;
 import io.tierstream.cli.read.CommandOutput;
 import io.tierstream.cli.read.ConfirmedOutput;
@@ -41,6 +43,7 @@ import picocli.CommandLine.Parameters;
         footer = {
             "%nExamples:",
             "  tierstream read fleet --key us-west/truck-7",
+            "  tierstream read fleet --latest --key-prefix us-west/",
             "  tierstream read fleet --from tail --follow --format json",
             "  tierstream read fleet --cut yesterday.json --save-cut today.json",
             "  tierstream read fleet --event-from 2027-01-07T08:00Z --event-to 2027-01-07T09:00Z",
@@ -106,6 +109,11 @@ final class ReadCommand implements Callable<Integer> {
     boolean follow;
 
     @Option(
+            names = "--latest",
+            description = "Only the latest event of each selected key, in key order. Allows --key, --key-prefix and --format.")
+    boolean latest;
+
+    @Option(
             names = "--untiered",
             description = "Only the events that are not in the object store yet, which it does not need."
                     + " It salvages a cluster that has lost its bucket.")
@@ -153,6 +161,9 @@ final class ReadCommand implements Callable<Integer> {
         if (key != null && keyPrefix != null) {
             throw Converters.createUsageError("--key and --key-prefix exclude each other");
         }
+        if (latest) {
+            checkLatestOptions();
+        }
         if (untiered && (groupName != null || savedCutFile != null)) {
             throw Converters.createUsageError("--untiered excludes --group and --save-cut");
         }
@@ -183,6 +194,15 @@ final class ReadCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
+    private void checkLatestOptions() {
+        boolean hasOtherOption = Stream.of(
+                        startPosition, cutFile, savedCutFile, toTime, eventFromTime, eventToTime, speed, groupName, command)
+                .anyMatch(Objects::nonNull);
+        if (hasOtherOption || follow || untiered) {
+            throw Converters.createUsageError("of the options of `read`, --latest allows only --key, --key-prefix and --format");
+        }
+    }
+
     private GroupStart resolveStart() throws IOException {
         if (cutFile != null && startPosition != null) {
             throw Converters.createUsageError("--from and --cut exclude each other");
@@ -209,9 +229,7 @@ final class ReadCommand implements Callable<Integer> {
     private void readStream(GroupStart start, EventPrinter printer) throws IOException {
         ReaderOptions options = createReaderOptions(start);
         try (TierstreamClient client = connection.connectClient();
-                EventReader reader = untiered
-                        ? client.createUntieredReader(streamName, options)
-                        : client.createReader(streamName, options)) {
+                EventReader reader = createReader(client, options)) {
             while (!reader.isEndOfStream()) {
                 for (Event event : reader.poll(POLL_TIMEOUT)) {
                     printer.printEvent(event);
@@ -219,6 +237,13 @@ final class ReadCommand implements Callable<Integer> {
                 printer.flush();
             }
         }
+    }
+
+    private EventReader createReader(TierstreamClient client, ReaderOptions options) {
+        if (latest) {
+            return client.createLatestReader(streamName, options);
+        }
+        return untiered ? client.createUntieredReader(streamName, options) : client.createReader(streamName, options);
     }
 
     private ConfirmedOutput openConfirmedOutput(StandardOutput output) throws IOException {

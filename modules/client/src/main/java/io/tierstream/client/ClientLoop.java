@@ -1,5 +1,7 @@
 package io.tierstream.client;
 
+import io.tierstream.client.partition.LayoutCache;
+
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.writer.StreamWriter;
@@ -24,6 +26,7 @@ final class ClientLoop {
     private final EventLoop loop;
     private final BooleanSupplier mayBlock;
     private final ClusterClient cluster;
+    private final LayoutCache layouts;
     private final WriterFactory writerFactory;
     private final DrainScheduler drainScheduler;
     private final Set<Consumer<TierstreamException>> pendingCalls = ConcurrentHashMap.newKeySet();
@@ -37,6 +40,7 @@ final class ClientLoop {
         this.loop = loop;
         this.mayBlock = mayBlock;
         this.cluster = new ClusterClient(loop, endpoints, options.requestTimeout());
+        this.layouts = new LayoutCache(cluster);
         this.writerFactory = new WriterFactory(cluster, options.maxBatchDelay());
         this.drainScheduler = new DrainScheduler(loop);
         cluster.getViewTracker().getReplacement().thenAccept(this::abort);
@@ -48,6 +52,10 @@ final class ClientLoop {
 
     ClusterClient getCluster() {
         return cluster;
+    }
+
+    LayoutCache getLayouts() {
+        return layouts;
     }
 
     WriterFactory getWriterFactory() {

@@ -1,5 +1,9 @@
 package io.tierstream.client;
 
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.client.latest.LatestReader;
+import java.util.Optional;
+
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tierstream.client.cluster.CredentialTransport;
 import io.tierstream.protocol.model.Address;
@@ -90,6 +94,17 @@ final class NetworkClient implements TierstreamClient {
     @Override
     public EventReader createUntieredReader(String streamName, ReaderOptions options) {
         return QueuedEventReader.openUntiered(selectReaderLoop(), decoders, streamName, options);
+    }
+
+    @Override
+    public Optional<Event> findLatestEvent(String streamName, Bytes key) {
+        ClientLoop loop = selectReaderLoop();
+        return loop.runOperation(() -> LatestReader.findEvent(loop.getCluster(), loop.getLayouts(), streamName, key));
+    }
+
+    @Override
+    public EventReader createLatestReader(String streamName, ReaderOptions options) {
+        return QueuedEventReader.openLatest(selectReaderLoop(), streamName, options);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.tierstream.client;
 
+import io.tierstream.client.latest.LatestReader;
+
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.ListCursor;
@@ -65,6 +67,13 @@ final class QueuedEventReader implements ResumableReader, StreamReader.Listener 
     static EventReader openUntiered(ClientLoop loop, Executor decoders, String streamName, ReaderOptions options) {
         var queue = new QueuedEventReader(loop);
         return queue.startReader(() -> UntieredReader.open(loop.getCluster(), decoders, streamName, options, queue)
+                .thenApply(reader -> reader::close));
+    }
+
+    /** Opens a reader without a cut. */
+    static EventReader openLatest(ClientLoop loop, String streamName, ReaderOptions options) {
+        var queue = new QueuedEventReader(loop);
+        return queue.startReader(() -> LatestReader.open(loop.getCluster(), loop.getLayouts(), streamName, options, queue)
                 .thenApply(reader -> reader::close));
     }
 

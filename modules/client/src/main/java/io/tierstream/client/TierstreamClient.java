@@ -1,5 +1,8 @@
 package io.tierstream.client;
 
+import io.tierstream.protocol.model.Bytes;
+import java.util.Optional;
+
 import io.tierstream.protocol.model.TierstreamException;
 
 /**
@@ -41,6 +44,22 @@ public interface TierstreamClient extends AutoCloseable {
      * cluster that has lost its bucket. Of {@code options}, only the selection by key and time and the buffer size may be set.
      */
     EventReader createUntieredReader(String streamName, ReaderOptions options);
+
+    /**
+     * Returns the last event that was appended under {@code key}, or nothing if the stream retains none. The result is not older
+     * than any event that was acknowledged before the call.
+     */
+    Optional<Event> findLatestEvent(String streamName, Bytes key);
+
+    default Optional<Event> findLatestEvent(String streamName, String key) {
+        return findLatestEvent(streamName, Bytes.ofUtf8(key));
+    }
+
+    /**
+     * Opens a reader of what {@link #findLatestEvent} returns for each selected key, in key order. Of {@code options}, only the
+     * selection by key and the buffer size may be set.
+     */
+    EventReader createLatestReader(String streamName, ReaderOptions options);
 
     /** Joins a reader group with {@link GroupOptions#DEFAULT}. */
     default GroupReader joinReaderGroup(String streamName, String groupName) {

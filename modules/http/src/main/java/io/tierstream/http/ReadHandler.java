@@ -1,5 +1,8 @@
 package io.tierstream.http;
 
+import io.tierstream.client.latest.LatestReader;
+
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.buffer.ByteBuf;
@@ -47,7 +50,14 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
     private final EventPrinter.Format format;
     private final boolean sendsCuts;
     private final PartEncoder encoder;
+    private final boolean latest;
+
+    /** Null until the read has started. */
+    private @Nullable Runnable closeAction;
+
+    /** Null in a read of the latest events. */
     private @Nullable StreamReader reader;
+
     private @Nullable Timer cutTimer;
     private GroupStart.@Nullable Cut sentCut;
 
@@ -78,9 +88,15 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
         }
         long maxEventCount = requireNonNullElse(limit, Long.MAX_VALUE);
         ReaderOptions selection = parseOptions(parameters, cut);
+        this.latest = parameters.getFlag("latest");
+        if (latest && sendsCuts) {
+            throw HttpErrors.createInvalid("latest=true excludes cuts=true");
+        } else if (latest) {
+            LatestReader.checkOptions(selection);
+        }
         exchange.checkRight(Right.READ, streamName);
         exchange.getResponseHeaders().set(RESOLVED_TIMES_HEADER, formatTimes(selection));
-        boolean bulk = !selection.follow() && maxEventCount > MAX_LIMIT_WITH_SMALL_BUFFER;
+        boolean bulk = !latest && !selection.follow() && maxEventCount > MAX_LIMIT_WITH_SMALL_BUFFER;
         this.permit = exchange.getLoop().getReadAdmission().admitRead(bulk, selection.speed() != null);
         this.encoder = new PartEncoder(exchange, format, maxEventCount, permit.hasLargeBuffer(), this::scheduleWrite);
         this.memory = permit.getShare();
@@ -89,16 +105,26 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
 
     void start() {
         exchange.setHandler(this);
-        CompletableFuture<StreamReader> opening = StreamReader.open(
-                        exchange.getClients().getCluster(), memory, streamName, options, this)
-                .thenApply(opened -> {
-                    reader = opened;
-                    if (exchange.isFinished()) {
-                        opened.close();
-                    }
-                    return opened;
-                });
+        CompletableFuture<Void> opening = openReader().thenAccept(action -> {
+            closeAction = action;
+            if (exchange.isFinished()) {
+                action.run();
+            }
+        });
         exchange.awaitResult(opening, _ -> writeOutput());
+    }
+
+    /** Returns the action that closes the reader. */
+    private CompletableFuture<Runnable> openReader() {
+        TokenClients clients = exchange.getClients();
+        if (latest) {
+            return LatestReader.open(clients.getCluster(), clients.getLayouts(), streamName, options, this)
+                    .thenApply(opened -> opened::close);
+        }
+        return StreamReader.open(clients.getCluster(), memory, streamName, options, this).thenApply(opened -> {
+            reader = opened;
+            return opened::close;
+        });
     }
 
     @Override
@@ -139,8 +165,8 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
 
     @Override
     public void onClosed() {
-        if (reader != null) {
-            reader.close();
+        if (closeAction != null) {
+            closeAction.run();
         }
         if (cutTimer != null) {
             cutTimer.cancel();
@@ -198,7 +224,7 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
 
     /** Writes one part, so that the loop's other connections are served in between. */
     private void writeOutput() {
-        if (reader == null) {
+        if (closeAction == null) {
             return;
         }
         if (!exchange.isWritable()) {
@@ -213,7 +239,7 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
             exchange.startStreaming(format == EventPrinter.Format.JSON ? JSON_LINES_TYPE : "text/plain; charset=utf-8");
         }
         if (exchange.isStreaming() && sendsCuts && atBatchEnd && (cutDue || (ended && encoder.isEmpty()))) {
-            sendCut(reader.getCut());
+            sendCut(requireNonNull(reader).getCut());
         }
         if (encoder.hasReachedLimit() || (ended && encoder.isEmpty())) {
             exchange.endResponse();

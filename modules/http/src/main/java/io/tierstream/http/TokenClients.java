@@ -1,5 +1,7 @@
 package io.tierstream.http;
 
+import io.tierstream.client.partition.LayoutCache;
+
 import io.tierstream.client.WriterOptions;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.writer.StreamWriter;
@@ -23,6 +25,7 @@ final class TokenClients {
     private final EdgeSession session;
     private final IdleConnectionLimiter.Scope connections;
     private final ClusterClient cluster;
+    private final LayoutCache layouts;
     private final WriterFactory writerFactory;
     private final Map<String, SharedWriter> sharedWriters = new HashMap<>();
     private boolean revoked;
@@ -60,6 +63,7 @@ final class TokenClients {
         this.session = session;
         this.connections = connections;
         this.cluster = new ClusterClient(session.wrapLoop(connections), List.of(nodeAddress), TIMEOUT);
+        this.layouts = new LayoutCache(cluster);
         this.writerFactory = new WriterFactory(cluster, MAX_BATCH_DELAY);
     }
 
@@ -69,6 +73,10 @@ final class TokenClients {
 
     ClusterClient getCluster() {
         return cluster;
+    }
+
+    LayoutCache getLayouts() {
+        return layouts;
     }
 
     /** Opens a session with caller sequences, which the caller closes. */

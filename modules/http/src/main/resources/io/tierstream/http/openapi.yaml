@@ -42,6 +42,7 @@ paths:
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/format"
         - $ref: "#/components/parameters/cuts"
+        - {name: latest, in: query, schema: {type: boolean, default: false}, description: "Only the latest event of each selected key, in key order. Allows key, key_prefix, limit and format."}
       responses:
         "200": {$ref: "#/components/responses/Events"}
         default: {$ref: "#/components/responses/Error"}

@@ -319,7 +319,8 @@ public final class NodeAssembly {
                 resources.registry(),
                 new ReplicatedLogFactory(spec.self(), spec.journal(), resources.registry()),
                 guard,
-                resources.workers());
+                resources.workers(),
+                createLoop("latest"));
     }
 
     private void announceJournalStatus(ReplicaSupervisor.Status status) {

@@ -102,6 +102,8 @@ class AccessMatrixTest {
             "GetUntieredSealedSegments",
             "GetJournalSegments",
             "ListChunks",
+            "FindLatestEvents",
+            "LoadLatestEvents",
             "GetTableVersion",
             "FindLineageMark",
             "CheckLineageMark",

@@ -1,5 +1,8 @@
 package io.tierstream.server;
 
+import io.tierstream.client.EventReader;
+import java.util.TreeMap;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -99,6 +102,33 @@ class FormatSampleTest {
             cluster.admin.flushStream(SampleCluster.MAIN_STREAM);
             assertThat(cluster.describeEvents()).containsExactlyElementsOf(readLines(EVENTS_FILE));
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listVersions")
+    void latestEventsAreTheLastOnesOfAScan(Path version) throws IOException {
+        extractArchive(version, _ -> true);
+        try (SampleCluster cluster = startCluster()) {
+            for (StreamInfo stream : cluster.admin.listStreams()) {
+                Map<Bytes, Event> expected = new TreeMap<>();
+                readAll(cluster.client.createReader(stream.name(), ReaderOptions.DEFAULT)).stream()
+                        .sorted(Comparator.comparingLong(Event::appendTimeMicros))
+                        .forEach(event -> expected.put(event.key() == null ? Bytes.EMPTY : Bytes.wrap(event.key()), event));
+                assertThat(readAll(cluster.client.createLatestReader(stream.name(), ReaderOptions.DEFAULT)))
+                        .map(event -> SampleCluster.describeEvent(stream.name(), event))
+                        .isEqualTo(expected.values().stream().map(event -> SampleCluster.describeEvent(stream.name(), event)).toList());
+            }
+        }
+    }
+
+    private static List<Event> readAll(EventReader reader) {
+        List<Event> events = new ArrayList<>();
+        try (reader) {
+            while (!reader.isEndOfStream()) {
+                events.addAll(reader.poll(Duration.ofSeconds(1)));
+            }
+        }
+        return events;
     }
 
     /** The segments of earlier versions have no counts, so their offsets are counted back from the first segments that have. */

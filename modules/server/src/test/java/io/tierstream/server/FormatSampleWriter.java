@@ -81,6 +81,7 @@ class FormatSampleWriter {
         }
         try (var _ = startCluster()) {
             writeHistory();
+            cluster.client.findLatestEvent(MAIN_STREAM, "absent"); // Builds the key index.
             changeGroupsAndTokens("in-checkpoint", 0);
             addRaftEntries(1300);
             cluster.writeCheckpoint();

@@ -215,12 +215,8 @@ final class SampleCluster implements AutoCloseable {
         }
     }
 
-    static List<String> readEvents(TierstreamClient client, String streamName, ReaderOptions options) {
-        List<String> lines = new ArrayList<>();
-        try (EventReader reader = client.createReader(streamName, options)) {
-            while (!reader.isEndOfStream()) {
-                for (Event event : reader.poll(Duration.ofSeconds(1))) {
-                    lines.add("%s at %d:%d %d"
+    static String describeEvent(String streamName, Event event) {
+        return "%s at %d:%d %d"
                             .formatted(
                                     describeContent(
                                             streamName,
@@ -230,7 +226,15 @@ final class SampleCluster implements AutoCloseable {
                                             event.headers()),
                                     event.segmentId(),
                                     event.offset(),
-                                    event.appendTimeMicros()));
+                                    event.appendTimeMicros());
+    }
+
+    static List<String> readEvents(TierstreamClient client, String streamName, ReaderOptions options) {
+        List<String> lines = new ArrayList<>();
+        try (EventReader reader = client.createReader(streamName, options)) {
+            while (!reader.isEndOfStream()) {
+                for (Event event : reader.poll(Duration.ofSeconds(1))) {
+                    lines.add(describeEvent(streamName, event));
                 }
             }
         }

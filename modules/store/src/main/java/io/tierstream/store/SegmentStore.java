@@ -68,7 +68,8 @@ public final class SegmentStore {
             ServiceRegistry registry,
             ContainerLog.Factory logFactory,
             BucketAccess bucketAccess,
-            Executor workers) {
+            Executor workers,
+            Executor lookupExecutor) {
         this.self = self;
         this.loops = List.copyOf(containerLoops);
         loops.forEach(loop -> clocksByLoop.put(loop, new AppendClock(loop)));
@@ -86,7 +87,8 @@ public final class SegmentStore {
                 registry,
                 logFactory,
                 bucketAccess,
-                workers);
+                workers,
+                lookupExecutor);
     }
 
     /** Applies a view that is newer than every earlier one. */

@@ -130,6 +130,7 @@ abstract class StoreFixture {
                 getServiceRegistry(),
                 journal,
                 new OwnedBucket(),
+                node.getWorkers(),
                 node.getWorkers());
     }
 

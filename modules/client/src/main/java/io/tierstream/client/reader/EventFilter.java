@@ -79,6 +79,10 @@ public final class EventFilter {
         return routingRange;
     }
 
+    public KeyRange getKeyRange() {
+        return keyRange;
+    }
+
     /** Returns the selected keys, or null if they include every key of {@code segment}. */
     @Nullable
     KeyRange findPartialKeyRange(SegmentInfo segment) {

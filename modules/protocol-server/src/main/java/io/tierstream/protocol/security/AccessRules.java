@@ -1,5 +1,7 @@
 package io.tierstream.protocol.security;
 
+import io.tierstream.protocol.message.LatestMessage;
+
 import static io.tierstream.protocol.model.Right.ADMIN;
 import static io.tierstream.protocol.model.Right.APPEND;
 import static io.tierstream.protocol.model.Right.READ;
@@ -50,6 +52,8 @@ public final class AccessRules {
             FingerprintMessage.ListedFingerprints.class,
             FingerprintMessage.RebuildWriterEntries.class,
             FingerprintMessage.RebuiltWriterEntries.class,
+            LatestMessage.LatestEvents.class,
+            LatestMessage.LoadedEvents.class,
             AppendMessage.AppendResult.class,
             AppendMessage.SegmentReady.class,
             AppendMessage.BatchPaced.class,
@@ -230,6 +234,8 @@ public final class AccessRules {
         allow(
                 RetentionMessage.CheckLineageMark.class,
                 (message, access) -> access.checkStreamId(READ, message.streamId()));
+        allow(LatestMessage.FindLatestEvents.class, (message, access) -> access.checkStreamId(READ, message.streamId()));
+        allow(LatestMessage.LoadLatestEvents.class, (message, access) -> access.checkStreamId(READ, message.streamId()));
         allow(SegmentMessage.ListChunks.class, (message, access) -> access.checkStreamId(READ, message.streamId()));
 
         // Iceberg tables.

@@ -45,7 +45,7 @@ public final class BucketChecker {
     private final Map<String, Contents> contentsByManifest = new HashMap<>();
 
     /** {@code objectKeys} are those of a manifest and of the objects that it counts. */
-    private record Contents(Set<String> objectKeys, List<SliceEntry> slices) {}
+    private record Contents(Set<String> objectKeys, List<SliceEntry> slices, List<IndexEntry> treeEntries) {}
 
     public BucketChecker(SimulatedWorld world, SimulatedObjectStore bucket, Coverage coverage) {
         this.world = world;
@@ -80,6 +80,13 @@ public final class BucketChecker {
                 .map(SliceEntry::toString)
                 .findFirst()
                 .orElse("");
+    }
+
+    /** Returns the entries in the index trees of the newest manifests. */
+    public List<IndexEntry> listTreeEntries() {
+        return findNewestManifestKeys().stream()
+                .flatMap(key -> getContents(key).treeEntries.stream())
+                .toList();
     }
 
     private void checkDeletion(String objectKey) {
@@ -148,7 +155,7 @@ public final class BucketChecker {
                 .forEach(entry -> Stream.ofNullable(entry.getReferencedKey()).forEach(keys::add));
         keys.add(manifestKey);
         keys.forEach(key -> getObject(manifestKey, key));
-        return new Contents(keys, slices);
+        return new Contents(keys, slices, entries);
     }
 
     private static void checkTotals(String manifestKey, CatalogManifest manifest, List<SliceEntry> slices) {

@@ -18,6 +18,7 @@ public final class History {
     private final List<AppendOperation> appends = new ArrayList<>();
     private final List<ReadOperation> reads = new ArrayList<>();
     private final List<TopicRead> topicReads = new ArrayList<>();
+    private final List<LatestRead> latestReads = new ArrayList<>();
     private @Nullable GroupHistory group;
     private long tick;
 
@@ -58,6 +59,16 @@ public final class History {
                         read.partition == partition && read.stream.getTopic().equals(topic))
                 .flatMap(read -> read.eventsByOffset.keySet().stream())
                 .toList();
+    }
+
+    /** Records that a lookup of latest events is about to start. */
+    public LatestRead startLatestRead(ReaderOptions options) {
+        latestReads.add(new LatestRead(this, options));
+        return latestReads.getLast();
+    }
+
+    List<LatestRead> getLatestReads() {
+        return latestReads;
     }
 
     List<TopicRead> getTopicReads() {

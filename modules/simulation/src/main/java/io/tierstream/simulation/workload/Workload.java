@@ -1,5 +1,7 @@
 package io.tierstream.simulation.workload;
 
+import io.tierstream.simulation.history.LatestRead;
+
 import io.tierstream.protocol.model.Address;
 import io.tierstream.simulation.history.HistoryChecker;
 import io.tierstream.simulation.history.TopicChecker;
@@ -47,6 +49,9 @@ public final class Workload {
             }
             if (choices.chooseBoolean(0.5)) {
                 actors.add(new TopicActor(stream));
+            }
+            if (choices.chooseBoolean(0.4)) {
+                actors.add(new LatestActor(stream));
             }
         }
         if (choices.chooseBoolean(0.25)) {
@@ -99,6 +104,7 @@ public final class Workload {
     public void checkHistories() {
         streams.forEach(stream -> HistoryChecker.checkHistory(stream.history));
         streams.forEach(stream -> TopicChecker.checkHistory(stream.history, stream.topicDense));
+        streams.forEach(stream -> LatestRead.checkHistory(stream.history));
     }
 
     /** Like {@link #checkHistories}, but without the reader groups, which need not have finished. */

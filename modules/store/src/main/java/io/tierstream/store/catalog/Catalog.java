@@ -1,5 +1,7 @@
 package io.tierstream.store.catalog;
 
+import io.tierstream.store.index.IndexEntry;
+
 import io.tierstream.protocol.message.IcebergMessage.CompareProgress;
 import io.tierstream.protocol.message.IcebergMessage.ContainerRequest;
 import io.tierstream.protocol.message.Message;
@@ -63,6 +65,7 @@ public final class Catalog implements TieringCatalog {
     private final ChunkLister lister;
     private final GarbageCollector garbageCollector;
     private final ContainerFence fence;
+    private final KeyIndex keyIndex;
     /** Completes when this owner may upload. */
     private final CompletableFuture<Void> opened = new CompletableFuture<>();
 
@@ -112,6 +115,8 @@ public final class Catalog implements TieringCatalog {
         var expirer = new FingerprintExpirer(context, updater);
         scheduleStep(
                 "fingerprint expiry", () -> expirer.expireFingerprints().thenApply(_ -> intervalNanos), intervalNanos);
+        keyIndex = new KeyIndex(context, updater, this);
+        scheduleStep("key index update", () -> keyIndex.updateAllStreams().thenApply(_ -> intervalNanos), intervalNanos);
         startTask("compaction", () -> runAfterRetention(compactor::compactNextStream));
         startTask("chunk merge", () -> runAfterRetention(merger::mergeNextChunks));
         startTask("garbage collection", () -> {
@@ -328,6 +333,22 @@ public final class Catalog implements TieringCatalog {
     @Override
     public boolean canFlushIndex() {
         return updater.isFlushDue() && context.hasJournalSpace();
+    }
+
+    /** Returns the outcome of {@code read}, with a retryable failure if compaction or retention has replaced {@code slice}. */
+    public <T> CompletableFuture<T> checkSliceRead(Segment segment, Slice slice, CompletableFuture<T> read) {
+        var key = IndexKey.ofSlice(segment.getStream().streamId(), segment.getId(), slice.getEndOffset());
+        return read.exceptionallyCompose(failure -> context.index()
+                .findEntry(key)
+                .thenCompose(current -> CompletableFuture.failedFuture(
+                        current.map(IndexEntry::getReferencedKey).equals(Optional.of(slice.objectKey()))
+                                ? failure
+                                : new TierstreamException(
+                                        ErrorCode.UNAVAILABLE, "key='%s' has been replaced".formatted(slice.objectKey())))));
+    }
+
+    public KeyIndex getKeyIndex() {
+        return keyIndex;
     }
 
     public IndexReader getIndex() {

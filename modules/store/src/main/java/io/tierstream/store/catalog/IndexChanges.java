@@ -69,6 +69,10 @@ final class IndexChanges {
         entryChanges.put(entry.getKey(), _ -> Optional.of(entry));
     }
 
+    void changeEntry(IndexKey key, Change change) {
+        entryChanges.put(key, change);
+    }
+
     void removeEntry(IndexKey key) {
         entryChanges.put(key, _ -> Optional.empty());
     }

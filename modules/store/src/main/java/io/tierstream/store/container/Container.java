@@ -1,5 +1,7 @@
 package io.tierstream.store.container;
 
+import java.util.concurrent.Executor;
+
 import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Ownership;
@@ -59,6 +61,7 @@ public final class Container implements ContainerLog.Listener {
     private final SubscriptionLimit subscriptionLimit;
     private final SteadyRates steadyRates;
     private final BacklogMemory backlogMemory;
+    private final Executor lookupExecutor;
     private final String clusterId;
     private final Ownership ownership;
     private final BucketAccess bucketAccess;
@@ -106,6 +109,7 @@ public final class Container implements ContainerLog.Listener {
         this.subscriptionLimit = environment.subscriptionLimit();
         this.steadyRates = environment.steadyRates();
         this.backlogMemory = environment.backlogMemory();
+        this.lookupExecutor = environment.lookupExecutor();
         this.clusterId = view.clusterId();
         this.ownership = ownership;
         this.statusListener = statusListener;
@@ -247,6 +251,7 @@ public final class Container implements ContainerLog.Listener {
                 subscriptionLimit,
                 steadyRates,
                 backlogMemory,
+                lookupExecutor,
                 this::isRestorePending);
         services = recoveredServices;
         servingWriter = writer;

@@ -1,5 +1,9 @@
 package io.tierstream.store.container;
 
+import java.util.concurrent.Executor;
+import io.tierstream.protocol.message.LatestMessage;
+import io.tierstream.store.latest.LatestService;
+
 import io.tierstream.protocol.message.FenceMessage;
 import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
@@ -99,6 +103,7 @@ final class ContainerServices {
     private final AppendService appendService;
     private final PartitionAppender partitionAppender;
     private final ReadService readService;
+    private final LatestService latestService;
     private final Tierer tierer;
     private final LogTruncator truncator;
     private final SegmentLifecycle lifecycle;
@@ -120,6 +125,7 @@ final class ContainerServices {
             SubscriptionLimit subscriptionLimit,
             SteadyRates steadyRates,
             BacklogMemory backlogMemory,
+            Executor lookupExecutor,
             BooleanSupplier restorePending) {
         this.context = context;
         this.restorePending = restorePending;
@@ -135,6 +141,7 @@ final class ContainerServices {
                 context, loadMeter, writerMemory, steadyRates, backlogMemory, target.workers(), tierer::startHour);
         this.partitionAppender = new PartitionAppender(context, appendService);
         this.readService = new ReadService(context, catalog, subscriptionLimit);
+        this.latestService = new LatestService(context, catalog, lookupExecutor);
         this.truncator = new LogTruncator(context, catalog.getBucket());
         this.lifecycle = new SegmentLifecycle(context, appendService, readService);
         this.queries = new StreamQueries(context.state());
@@ -213,6 +220,9 @@ final class ContainerServices {
                     TimeOffsetSearch.findOffsets(context.state(), catalog, query),
                     sender::accept,
                     errorSender);
+        } else if (request.body() instanceof LatestMessage query) {
+            Tasks.handleOutcome(
+                    context.loop(), latestService.executeRequest(query), createSender(connection, request), errorSender);
         } else if (request.body() instanceof FingerprintMessage query) {
             Tasks.handleOutcome(context.loop(), fingerprints.executeRequest(query), sender::accept, errorSender);
         } else if (request.body() instanceof IcebergMessage.ContainerRequest query) {

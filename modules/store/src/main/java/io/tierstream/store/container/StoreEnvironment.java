@@ -26,4 +26,5 @@ public record StoreEnvironment(
         ServiceRegistry registry,
         ContainerLog.Factory logFactory,
         BucketAccess bucketAccess,
-        Executor workers) {}
+        Executor workers,
+        Executor lookupExecutor) {}

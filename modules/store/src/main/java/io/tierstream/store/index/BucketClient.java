@@ -1,5 +1,7 @@
 package io.tierstream.store.index;
 
+import io.tierstream.protocol.model.Slice;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -45,6 +47,11 @@ public final class BucketClient {
     /** Reads a range, and decodes it on a worker. A failure of {@code decoder} repeats the request too. */
     public <T> CompletableFuture<T> readRange(String key, long offset, int length, Function<ByteBuf, T> decoder) {
         return sendRequest(() -> decodeContent(objectStore.getRange(key, offset, length), decoder));
+    }
+
+    /** Like {@link #readRange}, for a slice or a part of one. */
+    public <T> CompletableFuture<T> readSlice(Slice slice, BiFunction<Slice, ByteBuf, T> decoder) {
+        return readRange(slice.objectKey(), slice.byteOffset(), slice.byteLength(), bytes -> decoder.apply(slice, bytes));
     }
 
     public <T> CompletableFuture<T> readObject(String key, Function<ByteBuf, T> decoder) {

@@ -1,5 +1,8 @@
 package io.tierstream.store.index;
 
+import io.tierstream.protocol.message.LatestMessage.LatestEvent;
+import io.tierstream.protocol.schema.Since;
+
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.schema.TypeId;
@@ -105,6 +108,56 @@ public sealed interface IndexEntry {
         @Override
         public IndexKey getKey() {
             return IndexKey.WINDOW_AGES;
+        }
+    }
+
+    /** The last event of a key among those that the {@link KeyProgress} entries of its stream cover. */
+    @TypeId(1380)
+    @Since(4)
+    record LatestKey(long streamId, Bytes key, long appendTimeMicros, long segmentId, long offset) implements IndexEntry {
+        public static LatestKey of(long streamId, LatestEvent event) {
+            return new LatestKey(streamId, event.key(), event.appendTimeMicros(), event.segmentId(), event.offset());
+        }
+
+        @Override
+        public IndexKey getKey() {
+            return IndexKey.ofLatestKey(streamId, key);
+        }
+
+        public LatestEvent toEvent() {
+            return new LatestEvent(key, appendTimeMicros, segmentId, offset, null);
+        }
+    }
+
+    /** The {@link LatestKey} entries cover the segment's events before {@code endOffset}. */
+    @TypeId(1381)
+    @Since(4)
+    record KeyProgress(long streamId, long segmentId, long endOffset) implements IndexEntry {
+        /** They cover all events of a sealed segment. */
+        public static final long COMPLETE = Long.MAX_VALUE;
+
+        @Override
+        public IndexKey getKey() {
+            return IndexKey.ofKeyProgress(streamId, segmentId);
+        }
+    }
+
+    /**
+     * Marks a stream whose keys are indexed.
+     *
+     * @param startMicros the {@link LatestKey} entries before this time have been removed
+     * @param discardedSegmentCount the segments that restores had discarded before the first key was indexed
+     */
+    @TypeId(1382)
+    @Since(4)
+    record KeyIndexState(long streamId, int keyCount, long startMicros, int discardedSegmentCount) implements IndexEntry {
+        @Override
+        public IndexKey getKey() {
+            return IndexKey.ofKeyIndexState(streamId);
+        }
+
+        public KeyIndexState withKeyCount(int count) {
+            return new KeyIndexState(streamId, count, startMicros, discardedSegmentCount);
         }
     }
 

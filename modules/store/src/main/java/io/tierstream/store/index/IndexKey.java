@@ -1,5 +1,10 @@
 package io.tierstream.store.index;
 
+import io.tierstream.protocol.model.Bytes;
+import org.jspecify.annotations.Nullable;
+import io.tierstream.protocol.schema.Since;
+import java.nio.charset.StandardCharsets;
+
 import io.tierstream.protocol.schema.TypeId;
 
 /** The sort key of an {@link IndexEntry}. The components that its kind does not use are 0 or empty. */
@@ -20,8 +25,14 @@ public record IndexKey(Kind kind, long streamId, long segmentId, long endOffset,
         @TypeId(5)
         FINGERPRINTS,
         @TypeId(6)
-        WINDOW_AGES
+        WINDOW_AGES,
+        /** A stream's progress entries, then its keys, then its state. */
+        @TypeId(7)
+        @Since(4)
+        KEY_INDEX
     }
+
+    private static final long LATEST_KEYS_ID = Long.MAX_VALUE - 1;
 
     public static final IndexKey WINDOW_AGES = new IndexKey(Kind.WINDOW_AGES, 0, 0, 0, "");
 
@@ -48,6 +59,22 @@ public record IndexKey(Kind kind, long streamId, long segmentId, long endOffset,
     /** A stream's newest window sorts first. */
     public static IndexKey ofFingerprints(long streamId, long windowNumber) {
         return new IndexKey(Kind.FINGERPRINTS, streamId, 0, -windowNumber, "");
+    }
+
+    public static IndexKey ofKeyProgress(long streamId, long segmentId) {
+        return new IndexKey(Kind.KEY_INDEX, streamId, segmentId, 0, "");
+    }
+
+    /** One character for each byte keeps the order of the keys. A null {@code key} follows all others. */
+    public static IndexKey ofLatestKey(long streamId, @Nullable Bytes key) {
+        return key == null
+                ? new IndexKey(Kind.KEY_INDEX, streamId, LATEST_KEYS_ID, 1, "")
+                : new IndexKey(
+                        Kind.KEY_INDEX, streamId, LATEST_KEYS_ID, 0, new String(key.getArray(), StandardCharsets.ISO_8859_1));
+    }
+
+    public static IndexKey ofKeyIndexState(long streamId) {
+        return new IndexKey(Kind.KEY_INDEX, streamId, Long.MAX_VALUE, 0, "");
     }
 
     @Override

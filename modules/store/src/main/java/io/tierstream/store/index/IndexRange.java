@@ -1,8 +1,10 @@
 package io.tierstream.store.index;
 
+import io.tierstream.protocol.model.KeyRange;
+
 /** The keys from {@code firstKey} to {@code lastKey}, both included. */
 public record IndexRange(IndexKey firstKey, IndexKey lastKey) {
-    public static final IndexRange ALL = new IndexRange(IndexKey.ofSlice(0, 0, 0), IndexKey.WINDOW_AGES);
+    public static final IndexRange ALL = new IndexRange(IndexKey.ofSlice(0, 0, 0), IndexKey.ofKeyIndexState(Long.MAX_VALUE));
 
     public static IndexRange ofKey(IndexKey key) {
         return new IndexRange(key, key);
@@ -37,6 +39,20 @@ public record IndexRange(IndexKey firstKey, IndexKey lastKey) {
     public static IndexRange ofFingerprintsFrom(long streamId) {
         return new IndexRange(
                 IndexKey.ofFingerprints(streamId, Long.MAX_VALUE), IndexKey.ofFingerprints(Long.MAX_VALUE, 0));
+    }
+
+    /** Returns all entries of the key indexes of a range of streams. */
+    public static IndexRange ofKeyIndexes(long firstStreamId, long lastStreamId) {
+        return new IndexRange(IndexKey.ofKeyProgress(firstStreamId, 0), IndexKey.ofKeyIndexState(lastStreamId));
+    }
+
+    public static IndexRange ofKeyProgress(long streamId) {
+        return new IndexRange(IndexKey.ofKeyProgress(streamId, 0), IndexKey.ofKeyProgress(streamId, Long.MAX_VALUE - 2));
+    }
+
+    /** Includes the end of {@code keys}. */
+    public static IndexRange ofLatestKeys(long streamId, KeyRange keys) {
+        return new IndexRange(IndexKey.ofLatestKey(streamId, keys.start()), IndexKey.ofLatestKey(streamId, keys.end()));
     }
 
     boolean contains(IndexKey key) {

@@ -1,0 +1,237 @@
+package io.tierstream.client.latest;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.client.cluster.ClusterClient;
+import java.util.concurrent.CompletableFuture;
+import java.util.Deque;
+import io.tierstream.client.Event;
+import io.tierstream.client.reader.EventFilter;
+import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.message.LatestMessage.FindLatestEvents;
+import io.tierstream.client.cluster.Futures;
+import java.util.HashMap;
+import java.util.HashSet;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.message.LatestMessage.LatestEvent;
+import io.tierstream.protocol.message.LatestMessage.LatestEvents;
+import io.tierstream.protocol.message.LatestMessage;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import java.util.List;
+import io.tierstream.protocol.message.LatestMessage.LoadLatestEvents;
+import io.tierstream.protocol.message.LatestMessage.LoadedEvents;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.tierstream.protocol.model.SegmentInfo;
+import java.util.Set;
+import io.tierstream.protocol.model.StreamInfo;
+import java.util.TreeMap;
+import io.netty.buffer.Unpooled;
+
+/**
+ * Yields the latest event of each key of a range, in key order, by merging the pages of the stream's containers. It needs no
+ * ancestors of a segment, since each container answers for all segments that it has held. A failed call can be repeated.
+ * Confined to its cluster client's loop, with one call at a time.
+ */
+final class LatestCursor {
+    private static final int MIN_PAGE_BYTES = 16 << 10;
+
+    private final ClusterClient cluster;
+    private final Layout layout;
+    private final KeyRange keys;
+    private final KeyRange routingRange;
+    private final int pageBytes;
+    private final Map<Integer, Source> sources = new TreeMap<>();
+    private final Set<Long> knownSegmentIds = new HashSet<>();
+
+    /** The one segment that can take events of the only key, or null if there can be several. */
+    private @Nullable SegmentInfo keySegment;
+
+    private boolean allContainersAdded;
+
+    /** What one container has answered. */
+    private final class Source {
+        final int containerId;
+        final Deque<LatestEvent> events = new ArrayDeque<>();
+
+        /** The segments of which the next request must find out whether they are sealed. */
+        final List<Long> uncheckedIds = new ArrayList<>();
+
+        @Nullable
+        Bytes nextKey = keys.start();
+
+        Source(int containerId) {
+            this.containerId = containerId;
+        }
+
+        boolean needsPage() {
+            return !uncheckedIds.isEmpty() || (events.isEmpty() && nextKey != null);
+        }
+    }
+
+    /** {@code layout} may be stale. The pages of all containers together have about {@code bufferBytes}. */
+    LatestCursor(ClusterClient cluster, Layout layout, EventFilter filter, long bufferBytes) {
+        this.cluster = cluster;
+        this.layout = layout;
+        this.keys = filter.getKeyRange();
+        this.routingRange = filter.getRoutingRange();
+        this.pageBytes = (int) Math.max(
+                Math.min(bufferBytes / (layout.containerIds().size() + 1), LatestMessage.MAX_PAGE_BYTES),
+                Math.min(bufferBytes, MIN_PAGE_BYTES));
+        addSegments(layout.segments());
+    }
+
+    StreamInfo getStream() {
+        return layout.stream();
+    }
+
+    /** Returns the next events, which are none only at the end. */
+    CompletableFuture<List<Event>> fetchEvents() {
+        var result = new CompletableFuture<List<Event>>();
+        advance(result);
+        return result;
+    }
+
+    private void advance(CompletableFuture<List<Event>> result) {
+        List<CompletableFuture<Void>> requests = new ArrayList<>();
+        if (sources.values().stream().noneMatch(Source::needsPage) && !allContainersAdded && !isAnsweredByKeySegment()) {
+            addAllContainers();
+        }
+        for (Source source : List.copyOf(sources.values())) {
+            if (source.needsPage()) {
+                requests.add(fetchPage(source));
+            }
+        }
+        if (requests.isEmpty()) {
+            List<Event> events = new ArrayList<>();
+            Source unloaded = mergeEvents(events);
+            if (!events.isEmpty() || (unloaded == null && sources.values().stream().noneMatch(Source::needsPage))) {
+                result.complete(events);
+                return;
+            } else if (unloaded != null) {
+                requests.add(loadRecords(unloaded));
+            }
+        }
+        Futures.handleOutcome(
+                cluster.getLoop(), Futures.collectResults(requests), ignored -> advance(result), result::completeExceptionally);
+    }
+
+    /** Any event in the key's active segment follows those in other containers, which then need not be asked. */
+    private boolean isAnsweredByKeySegment() {
+        SegmentInfo segment = keySegment;
+        if (segment == null) {
+            return false;
+        }
+        LatestEvent event = getSource(segment.containerId()).events.peekFirst();
+        allContainersAdded = event != null && event.segmentId() == segment.segmentId();
+        return allContainersAdded;
+    }
+
+    private void addAllContainers() {
+        allContainersAdded = true;
+        layout.containerIds().forEach(this::getSource);
+    }
+
+    private Source getSource(int containerId) {
+        return sources.computeIfAbsent(containerId, Source::new);
+    }
+
+    private void addSegments(List<SegmentInfo> segments) {
+        boolean singleRoute = routingRange.start().getSuccessor().equals(routingRange.end());
+        for (SegmentInfo segment : segments) {
+            if (segment.range().overlaps(routingRange) && knownSegmentIds.add(segment.segmentId())) {
+                getSource(segment.containerId()).uncheckedIds.add(segment.segmentId());
+                keySegment = singleRoute ? segment : null;
+            }
+        }
+    }
+
+    /** A request that checks segments precedes every merge, so it can replace the container's first page. */
+    private CompletableFuture<Void> fetchPage(Source source) {
+        List<Long> segmentIds = List.copyOf(source.uncheckedIds);
+        Bytes firstKey = segmentIds.isEmpty() ? Objects.requireNonNull(source.nextKey) : keys.start();
+        var request = new FindLatestEvents(getStream().streamId(), new KeyRange(firstKey, keys.end()), segmentIds, pageBytes);
+        return cluster.callContainer(source.containerId, request, LatestEvents.class).thenAccept(page -> {
+            source.uncheckedIds.subList(0, segmentIds.size()).clear();
+            source.events.clear();
+            page.events().stream()
+                    .filter(event -> event.appendTimeMicros() >= layout.startTimeMicros())
+                    .forEach(source.events::add);
+            source.nextKey = page.nextKey();
+            addSegments(page.successors());
+        });
+    }
+
+    /** Moves events to {@code output} until a source needs a page. Returns the source whose first event needs its record, if any. */
+    private @Nullable Source mergeEvents(List<Event> output) {
+        while (sources.values().stream().noneMatch(Source::needsPage)) {
+            Source latest = null;
+            for (Source source : sources.values()) {
+                if (!source.events.isEmpty() && (latest == null || replaces(source.events.element(), latest.events.element()))) {
+                    latest = source;
+                }
+            }
+            if (latest == null || latest.events.element().record() == null) {
+                return latest;
+            }
+            LatestEvent event = latest.events.element();
+            output.add(decodeEvent(event));
+            for (Source source : sources.values()) {
+                if (!source.events.isEmpty() && source.events.element().key().equals(event.key())) {
+                    source.events.remove();
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether {@code event} has a smaller key than {@code other}, or is a later one of that key. */
+    private static boolean replaces(LatestEvent event, LatestEvent other) {
+        int keyOrder = event.key().compareTo(other.key());
+        return keyOrder == 0 ? !other.selectLater(event).equals(other) : keyOrder < 0;
+    }
+
+    /** Loads the source's first record, and the following ones that no other source is known to supersede. */
+    private CompletableFuture<Void> loadRecords(Source source) {
+        Map<Bytes, LatestEvent> latestByKey = new HashMap<>();
+        sources.values().forEach(other -> other.events.forEach(
+                event -> latestByKey.merge(event.key(), event, LatestEvent::selectLater)));
+        List<LatestEvent> unloaded = source.events.stream()
+                .filter(event -> event.record() == null && event.equals(latestByKey.get(event.key())))
+                .toList();
+        var request = new LoadLatestEvents(getStream().streamId(), unloaded, pageBytes);
+        return cluster.callContainer(source.containerId, request, LoadedEvents.class).thenAccept(answer -> {
+            Map<Bytes, LatestEvent> loadedByKey = new HashMap<>();
+            answer.events().forEach(event -> loadedByKey.put(event.key(), event));
+            for (Source other : sources.values()) {
+                for (int count = other.events.size(); count > 0; count--) {
+                    LatestEvent event = other.events.remove();
+                    LatestEvent loaded = loadedByKey.get(event.key());
+                    if (loaded == null) {
+                        other.events.add(event);
+                    } else if (other.equals(source) && loaded.record() != null) {
+                        other.events.add(loaded); // If it has expired, so have the key's earlier events.
+                    }
+                }
+            }
+        });
+    }
+
+    private static Event decodeEvent(LatestEvent event) {
+        ByteBuf record = Unpooled.wrappedBuffer(Objects.requireNonNull(event.record()).getArray());
+        return new Event(
+                EventRecord.isKeyNull(record, 0) ? null : event.key().getArray(),
+                EventRecord.isValueNull(record, 0)
+                        ? null
+                        : ByteBufUtil.getBytes(record, EventRecord.getValueIndex(record, 0), EventRecord.getValueLength(record, 0)),
+                EventRecord.decodeHeaders(record, EventRecord.getHeadersIndex(record, 0), EventRecord.getHeadersLength(record, 0)),
+                EventRecord.getEventTimeMicros(record, 0),
+                event.appendTimeMicros(),
+                event.segmentId(),
+                event.offset());
+    }
+}

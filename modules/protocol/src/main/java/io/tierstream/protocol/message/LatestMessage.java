@@ -1,0 +1,69 @@
+package io.tierstream.protocol.message;
+
+import io.tierstream.protocol.model.Bytes;
+import java.util.Comparator;
+import io.tierstream.protocol.model.KeyRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.schema.TypeId;
+
+/** Lookups of the latest event of each key among those that one container holds. A null key counts as the empty key. */
+public sealed interface LatestMessage extends Message {
+    int MAX_PAGE_EVENTS = 1024;
+    int MAX_PAGE_BYTES = 1 << 20;
+
+    /**
+     * The position of an event.
+     *
+     * @param record its plain {@code EventRecord}, or null if that must be loaded with {@link LoadLatestEvents}
+     */
+    record LatestEvent(Bytes key, long appendTimeMicros, long segmentId, long offset, @Nullable Bytes record) {
+        /** No component decreases along a key. The time orders a key that is in several partitions. */
+        private static final Comparator<LatestEvent> APPEND_ORDER = Comparator.comparingLong(LatestEvent::appendTimeMicros)
+                .thenComparingLong(LatestEvent::segmentId)
+                .thenComparingLong(LatestEvent::offset);
+
+        /** Returns the later of two events of one key, and this one if they are the same. */
+        public LatestEvent selectLater(LatestEvent other) {
+            return APPEND_ORDER.compare(other, this) > 0 ? other : this;
+        }
+
+        public LatestEvent withRecord(@Nullable Bytes newRecord) {
+            return new LatestEvent(key, appendTimeMicros, segmentId, offset, newRecord);
+        }
+
+        public int getByteCount() {
+            return key.getLength() + (record == null ? 0 : record.getLength());
+        }
+    }
+
+    /**
+     * Asks for the latest unexpired event of the first keys in {@code keys}, among at least those that the container had committed
+     * when the request arrived. The result is {@link LatestEvents}.
+     *
+     * @param keys a range of keys, not of routing bytes
+     * @param segmentIds the segments whose successors the caller needs
+     * @param maxBytes the page ends with the event that reaches this size
+     */
+    @TypeId(1380)
+    record FindLatestEvents(long streamId, KeyRange keys, List<Long> segmentIds, int maxBytes) implements LatestMessage {}
+
+    /**
+     * One page, in key order.
+     *
+     * @param nextKey where the next page starts, or null after the last one
+     * @param successors of the sealed segments among those of the request
+     */
+    @TypeId(1381)
+    record LatestEvents(List<LatestEvent> events, @Nullable Bytes nextKey, List<SegmentInfo> successors)
+            implements LatestMessage {}
+
+    /** Asks for the records of events that {@link LatestEvents} named without them. The result is {@link LoadedEvents}. */
+    @TypeId(1382)
+    record LoadLatestEvents(long streamId, List<LatestEvent> events, int maxBytes) implements LatestMessage {}
+
+    /** The first events of the request, at least one. One that still has no record has expired. */
+    @TypeId(1383)
+    record LoadedEvents(List<LatestEvent> events) implements LatestMessage {}
+}

@@ -1,0 +1,247 @@
+package io.tierstream.simulation;
+
+import io.tierstream.store.config.CatalogConfig;
+
+import io.tierstream.simulation.history.BucketChecker;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.simulation.swarm.Choices;
+import io.tierstream.protocol.runtime.Completions;
+import io.tierstream.simulation.swarm.Coverage;
+import java.time.Duration;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.client.Event;
+import io.tierstream.store.index.IndexEntry;
+import java.util.stream.IntStream;
+import io.tierstream.client.latest.LatestReader;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.client.partition.LayoutCache;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.protocol.message.RestoreMessage;
+import java.util.Set;
+import io.tierstream.store.config.StoreConfig;
+import java.util.stream.Stream;
+import io.tierstream.protocol.model.StreamConfig;
+import org.junit.jupiter.api.Test;
+import java.util.TreeMap;
+import org.junit.jupiter.params.provider.ValueSource;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** Compares lookups of the latest events with a scan of the stream. */
+class LatestEventTest {
+    private static final String STREAM_NAME = "fleet";
+    private static final List<Bytes> KEYS = Stream.of("a", "b", "c", "d", "e", "f").map(Bytes::ofUtf8).toList();
+
+    private RestoreScenario scenario = new RestoreScenario(1, Duration.ofSeconds(1), 3);
+    private LayoutCache layouts = new LayoutCache(scenario.getClient());
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void matchesAScanThroughScalingTruncationsRestartsAndRestores(int seed) {
+        // With a long interval, the manifests differ in age, and a restore discards segments.
+        scenario = new RestoreScenario(seed, Duration.ofSeconds(seed % 2 == 0 ? 1 : 30), 4);
+        layouts = new LayoutCache(scenario.getClient());
+        Choices choices = scenario.choices;
+        scenario.createStream(STREAM_NAME, 3);
+        flushStream();
+        for (int step = 1; step <= 40; step++) {
+            scenario.appendEvents(STREAM_NAME, choices.chooseSubset(KEYS, 0.3));
+            switch (choices.chooseInt(0, 9)) {
+                case 0, 1, 2, 3 -> scenario.scaleStream(STREAM_NAME);
+                case 4 -> scenario.world.runFor(Duration.ofSeconds(3));
+                case 5 -> scenario.awaitResult(scenario.getAdmin().truncateStream(STREAM_NAME, scenario.getWallTime()));
+                case 6 -> restartCluster();
+                default -> scenario.world.runFor(Duration.ofMillis(400));
+            }
+            if (step > 5) {
+                assertLookupsMatchScan();
+            }
+            if (step % 20 == 0) {
+                restoreFromManifestsOfDifferentAges();
+                assertLookupsMatchScan();
+            }
+        }
+    }
+
+    @Test
+    void returnsTheEventThatADiscardedSegmentHadSuperseded() {
+        scenario = new RestoreScenario(1, Duration.ofSeconds(30), 4);
+        layouts = new LayoutCache(scenario.getClient());
+        scenario.createStream(STREAM_NAME, 6);
+        scenario.appendEvents(STREAM_NAME);
+        flushStream();
+        for (int epoch = 0; epoch < 6; epoch++) {
+            scenario.scaleStream(STREAM_NAME);
+            scenario.appendEvents(STREAM_NAME);
+        }
+        scenario.world.runFor(Duration.ofSeconds(1));
+        assertLookupsMatchScan(); // Indexes the keys of all segments.
+
+        restoreFromManifestsOfDifferentAges();
+
+        Layout layout = scenario.awaitResult(scenario.getAdmin().getLayout(STREAM_NAME));
+        var request = new RestoreMessage.GetDiscardedSegments(layout.stream().streamId());
+        assertThat(scenario.awaitResult(scenario.getClient()
+                                .callContainer(layout.homeContainerId(), request, RestoreMessage.SegmentIds.class))
+                        .segmentIds())
+                .isNotEmpty();
+        assertLookupsMatchScan();
+    }
+
+    @Test
+    void findsASilentKeyAfterARestartWithoutReadingTheLaterChunks() {
+        long intervalNanos = Duration.ofSeconds(1).toNanos();
+        CatalogConfig withoutCompaction = CatalogConfig.create(intervalNanos, 0, intervalNanos, 0);
+        scenario = new RestoreScenario(1, StoreConfig.createDefault(64 << 20).withCatalog(withoutCompaction), 3);
+        layouts = new LayoutCache(scenario.getClient());
+        scenario.createStream(STREAM_NAME, 6);
+        scenario.appendEvents(STREAM_NAME);
+        flushStream();
+        assertLookupsMatchScan();
+        restartCluster(); // The new owners continue the index without another lookup.
+        Event expected = scenario.readEvents(STREAM_NAME, ReaderOptions.DEFAULT.withKey(KEYS.getFirst())).getFirst();
+        Set<String> firstKeys = Set.copyOf(scenario.getCluster().getObjectStore().getKeys());
+        for (int count = 0; count < 20; count++) {
+            scenario.appendEvents(STREAM_NAME, KEYS.subList(1, 6));
+            scenario.scaleStream(STREAM_NAME);
+            flushStream();
+        }
+        scenario.world.runFor(Duration.ofSeconds(10));
+        restartCluster();
+        var _ = scenario.getCluster().getObjectStore().removeObjects(key -> key.startsWith("data/") && !firstKeys.contains(key));
+
+        assertThat(findEvent(KEYS.getFirst()).map(LatestEventTest::describeEvent)).contains(describeEvent(expected));
+    }
+
+    @Test
+    void failsRatherThanReturnsAnOlderEventIfAChunkIsMissing() {
+        scenario.createStream(STREAM_NAME, 1);
+        scenario.appendEvents(STREAM_NAME);
+        flushStream();
+        var _ = scenario.getCluster().getObjectStore().removeObjects(key -> key.startsWith("data/"));
+
+        assertThatThrownBy(() -> findEvent(KEYS.getFirst()))
+                .matches(error -> Completions.hasCode(error, ErrorCode.OBJECT_NOT_FOUND));
+    }
+
+    @Test
+    void findsAnUntieredEventDuringAnOutageOfTheObjectStore() {
+        scenario.createStream(STREAM_NAME, 3);
+        scenario.appendEvents(STREAM_NAME);
+        flushStream();
+        scenario.setObjectStoreOutage(true);
+        scenario.appendEvents(STREAM_NAME);
+
+        assertThat(findEvent(KEYS.getFirst()).orElseThrow().value()).asString().isEqualTo("6");
+    }
+
+    @Test
+    void pagesThroughMoreKeysThanFitInMemory() {
+        StoreConfig config = StoreConfig.createDefault(1 << 20).withWindow(64 << 10, Duration.ofSeconds(30).toNanos());
+        scenario = new RestoreScenario(1, config, 3);
+        layouts = new LayoutCache(scenario.getClient());
+        scenario.createStream(STREAM_NAME, 3);
+        List<Bytes> keys = IntStream.range(0, 5000)
+                .mapToObj(index -> Bytes.ofUtf8("%c%d".formatted('a' + index % 6, index)))
+                .toList();
+        scenario.appendEvents(STREAM_NAME, keys);
+        scenario.scaleStream(STREAM_NAME);
+        scenario.appendEvents(STREAM_NAME, scenario.choices.chooseSubset(keys, 0.5));
+
+        assertLookupsMatchScan();
+        for (Bytes key : scenario.choices.chooseSubset(keys, 0.01)) {
+            assertThat(findEvent(key)).isPresent();
+        }
+    }
+
+    @Test
+    void findsAKeyOfAPartitionedStream() {
+        StreamConfig config = StreamConfig.DEFAULT.withPartitions(4);
+        scenario.awaitResult(scenario.getAdmin().createStream(STREAM_NAME, config, List.of()));
+        scenario.appendEvents(STREAM_NAME);
+        flushStream();
+        scenario.appendEvents(STREAM_NAME, KEYS.subList(0, 3));
+
+        assertLookupsMatchScan();
+    }
+
+    @Test
+    void followsANameToItsNewStreamAndRemovesTheIndexOfTheDeletedOne() {
+        scenario.createStream(STREAM_NAME, 3);
+        scenario.appendEvents(STREAM_NAME, List.of(Bytes.ofUtf8("deleted-key")));
+        flushStream();
+        assertLookupsMatchScan();
+        assertThat(containsInIndex("deleted-key")).isTrue();
+
+        scenario.awaitResult(scenario.getAdmin().deleteStream(STREAM_NAME));
+        assertThatThrownBy(() -> findEvent(KEYS.getFirst()))
+                .matches(error -> Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND));
+        scenario.createStream(STREAM_NAME, 2);
+        scenario.appendEvents(STREAM_NAME, KEYS.subList(0, 2));
+        assertLookupsMatchScan();
+
+        scenario.checkOperation();
+        assertThat(containsInIndex("deleted-key")).isFalse();
+    }
+
+    private boolean containsInIndex(String key) {
+        scenario.world.runFor(Duration.ofSeconds(10));
+        return new BucketChecker(scenario.world, scenario.getCluster().getObjectStore(), new Coverage())
+                .listTreeEntries().stream()
+                        .anyMatch(entry -> entry instanceof IndexEntry.LatestKey found
+                                && found.key().equals(Bytes.ofUtf8(key)));
+    }
+
+    private void assertLookupsMatchScan() {
+        Map<Bytes, String> expected = new TreeMap<>();
+        scenario.readEvents(STREAM_NAME)
+                .forEach(event -> expected.put(Bytes.wrap(Objects.requireNonNull(event.key())), describeEvent(event)));
+        for (Bytes key : KEYS) {
+            assertThat(findEvent(key).map(LatestEventTest::describeEvent)).isEqualTo(Optional.ofNullable(expected.get(key)));
+        }
+        List<Event> events = ScriptedCluster.collectEvents(
+                scenario.world,
+                scenario.getClient(),
+                listener -> LatestReader.open(scenario.getClient(), layouts, STREAM_NAME, ReaderOptions.DEFAULT, listener)
+                        .thenApply(reader -> reader::close));
+        assertThat(events.stream().map(LatestEventTest::describeEvent).toList()).isEqualTo(List.copyOf(expected.values()));
+    }
+
+    private Optional<Event> findEvent(Bytes key) {
+        return scenario.awaitResult(LatestReader.findEvent(scenario.getClient(), layouts, STREAM_NAME, key));
+    }
+
+    private void flushStream() {
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+    }
+
+    private void restartCluster() {
+        scenario.stopCluster();
+        scenario.startCluster(scenario.getCluster());
+        scenario.waitUntilReady();
+        layouts = new LayoutCache(scenario.getClient());
+    }
+
+    private void restoreFromManifestsOfDifferentAges() {
+        Layout layout = scenario.awaitResult(scenario.getAdmin().getLayout(STREAM_NAME));
+        scenario.flushContainer(layout.stream().streamId(), layout.homeContainerId());
+        scenario.replaceCluster(4);
+        scenario.restoreCluster();
+        layouts = new LayoutCache(scenario.getClient());
+    }
+
+    private static String describeEvent(Event event) {
+        return "%s=%s at %d:%d"
+                .formatted(
+                        Bytes.wrap(Objects.requireNonNull(event.key())),
+                        Bytes.wrap(Objects.requireNonNull(event.value())),
+                        event.segmentId(),
+                        event.offset());
+    }
+}

@@ -1,0 +1,180 @@
+package io.tierstream.store.latest;
+
+import java.util.ArrayList;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.store.catalog.Catalog;
+import java.util.concurrent.CompletableFuture;
+import io.tierstream.store.log.ContainerContext;
+import io.tierstream.protocol.model.ErrorCode;
+import java.util.concurrent.Executor;
+import io.tierstream.protocol.message.LatestMessage.FindLatestEvents;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.message.LatestMessage.LatestEvent;
+import io.tierstream.protocol.message.LatestMessage.LatestEvents;
+import io.tierstream.protocol.message.LatestMessage;
+import io.tierstream.protocol.model.Limits;
+import java.util.LinkedHashSet;
+import java.util.List;
+import io.tierstream.protocol.message.LatestMessage.LoadLatestEvents;
+import io.tierstream.protocol.message.LatestMessage.LoadedEvents;
+import java.util.Map;
+import io.tierstream.protocol.message.Message;
+import org.jspecify.annotations.Nullable;
+import io.tierstream.store.state.RetentionState;
+import io.tierstream.store.state.Segment;
+import io.tierstream.protocol.model.SegmentInfo;
+import java.util.Set;
+import io.tierstream.store.state.StoredStream;
+import java.util.stream.Stream;
+import io.tierstream.store.index.Tasks;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
+
+/**
+ * Answers a container's {@link LatestMessage}s by combining the {@link LogFollower}'s recent events with the {@link KeyIndex}'s
+ * tiered ones. Confined to the container's loop.
+ */
+public final class LatestService {
+    /** After this, a lookup fails with the index's progress. The caller repeats it. */
+    private static final long INDEX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Pages of several keys, each of up to {@link LatestMessage#MAX_PAGE_BYTES}. */
+    private static final int MAX_RUNNING_PAGES = 16;
+
+    private final ContainerContext context;
+    private final Catalog catalog;
+    private final LogFollower follower;
+    private final TieredEventLoader loader;
+    private int runningPageCount;
+
+    /** {@code executor} scans log entries. Lookups wait for it, so it must not be one that encodes chunks. */
+    public LatestService(ContainerContext context, Catalog catalog, Executor executor) {
+        this.context = context;
+        this.catalog = catalog;
+        this.follower = new LogFollower(context, catalog, executor);
+        this.loader = new TieredEventLoader(context, catalog);
+    }
+
+    /** A result has only committed events. It completes once no later owner is known to have started before this call. */
+    public CompletableFuture<Message> executeRequest(LatestMessage request) {
+        var confirmed = new CompletableFuture<Void>();
+        context.log().confirmOwnership(() -> confirmed.complete(null));
+        return CompletableFuture.completedFuture(request)
+                .<Message>thenCompose(body -> switch (body) {
+                    case FindLatestEvents find -> findEvents(find).thenApply(page -> page);
+                    case LoadLatestEvents load -> loadEvents(load).thenApply(LoadedEvents::new);
+                    case LatestEvents _, LoadedEvents _ ->
+                        throw new TierstreamException(
+                                ErrorCode.INVALID_ARGUMENT, "a container does not serve " + body.getClass().getSimpleName());
+                })
+                .thenCombine(confirmed, (result, _) -> result);
+    }
+
+    private CompletableFuture<List<LatestEvent>> loadEvents(LoadLatestEvents request) {
+        Limits.checkRange("maxBytes", request.maxBytes(), 1, LatestMessage.MAX_PAGE_BYTES);
+        Limits.checkRange("event count", request.events().size(), 1, LatestMessage.MAX_PAGE_EVENTS);
+        getStream(request.streamId());
+        return loader.loadEvents(request.streamId(), request.events(), request.maxBytes())
+                .whenComplete((_, _) -> getStream(request.streamId()));
+    }
+
+    private CompletableFuture<LatestEvents> findEvents(FindLatestEvents request) {
+        Limits.checkRange("maxBytes", request.maxBytes(), 1, LatestMessage.MAX_PAGE_BYTES);
+        if (context.state().findStream(request.streamId()) == null) { // Its first segments here may not exist yet.
+            request.segmentIds().forEach(segmentId -> checkExistence(segmentId, null));
+            return CompletableFuture.completedFuture(new LatestEvents(List.of(), null, List.of()));
+        }
+        getStream(request.streamId());
+        int pageCount = isSingleKey(request.keys()) ? 0 : 1;
+        if (runningPageCount + pageCount > MAX_RUNNING_PAGES) {
+            throw new TierstreamException(
+                    ErrorCode.THROTTLED, "%d other lookups of key prefixes are running".formatted(MAX_RUNNING_PAGES));
+        }
+        CompletableFuture<LogFollower.Result> recent =
+                follower.findEvents(request.streamId(), request.keys(), request.maxBytes());
+        runningPageCount += pageCount;
+        return recent.thenCompose(result -> addTieredEvents(request, result))
+                .whenComplete((_, _) -> runningPageCount -= pageCount)
+                .thenCombine(findSuccessors(request), (page, successors) -> {
+                    long startMicros = getStream(request.streamId()).getStartMicros();
+                    List<LatestEvent> retained = page.events().stream()
+                            .filter(event -> event.appendTimeMicros() >= startMicros)
+                            .toList();
+                    return new LatestEvents(retained, page.nextKey(), successors);
+                });
+    }
+
+    private CompletableFuture<List<SegmentInfo>> findSuccessors(FindLatestEvents request) {
+        Set<SegmentInfo> successors = new LinkedHashSet<>();
+        return Tasks.mapInParallel(request.segmentIds(), segmentId -> catalog.loadSegment(segmentId)
+                        .thenAccept(found -> {
+                            checkExistence(segmentId, found.orElse(null));
+                            found.filter(segment -> segment.getStream().streamId() == request.streamId())
+                                    .ifPresent(segment -> successors.addAll(segment.getSuccessors()));
+                        }))
+                .thenApply(_ -> List.copyOf(successors));
+    }
+
+    private CompletableFuture<KeyTable.Page> addTieredEvents(FindLatestEvents request, LogFollower.Result recent) {
+        KeyTable.Page page = recent.page();
+        StoredStream stream = getStream(request.streamId());
+        // The log has the events of a key in append order, unless the key is in several partitions.
+        boolean found = isSingleKey(request.keys())
+                && !page.events().isEmpty()
+                && !stream.getInfo().config().isPartitioned();
+        if (found || stream.getSliceTotals().storedBytes() == 0) {
+            return CompletableFuture.completedFuture(page);
+        }
+        KeyRange keys = page.nextKey() == null ? request.keys() : new KeyRange(request.keys().start(), page.nextKey());
+        return awaitIndex(request.streamId(), recent.indexUpdater().get())
+                .thenCompose(_ -> catalog.getKeyIndex().findEvents(request.streamId(), keys, LatestMessage.MAX_PAGE_EVENTS + 1))
+                .thenApply(tiered -> mergeEvents(request, page, tiered));
+    }
+
+    /** {@code tiered} has all keys before those of {@code recent}'s next page, or more than fit in a page. */
+    private KeyTable.Page mergeEvents(FindLatestEvents request, KeyTable.Page recent, List<LatestEvent> tiered) {
+        Map<Bytes, LatestEvent> eventsByKey = new TreeMap<>();
+        Stream.concat(recent.events().stream(), tiered.stream())
+                .forEach(event -> eventsByKey.merge(event.key(), event, LatestEvent::selectLater));
+        List<LatestEvent> events = new ArrayList<>();
+        long byteCount = 0;
+        for (LatestEvent event : eventsByKey.values()) {
+            if (events.size() == LatestMessage.MAX_PAGE_EVENTS || byteCount >= request.maxBytes()) {
+                return new KeyTable.Page(events, event.key());
+            }
+            events.add(loader.addCachedRecord(request.streamId(), event));
+            byteCount += events.getLast().getByteCount();
+        }
+        return new KeyTable.Page(events, recent.nextKey());
+    }
+
+    private CompletableFuture<Void> awaitIndex(long streamId, CompletableFuture<Void> update) {
+        if (update.isDone()) {
+            return update;
+        }
+        CompletableFuture<Void> result = update.copy();
+        context.loop().schedule(INDEX_WAIT_NANOS, () -> result.completeExceptionally(new TierstreamException(
+                ErrorCode.UNAVAILABLE,
+                "the index of the tiered keys is being built: " + catalog.getKeyIndex().describeProgress(streamId))));
+        return result;
+    }
+
+    private void checkExistence(long segmentId, @Nullable Segment segment) {
+        if (context.state().isRemoved(segmentId, segment)) {
+            throw RetentionState.createRemovedException(segmentId);
+        }
+    }
+
+    private StoredStream getStream(long streamId) {
+        StoredStream stream = context.state().findLiveStream(streamId);
+        if (stream == null) {
+            throw new TierstreamException(ErrorCode.DATA_EXPIRED, "streamId=%d has been deleted".formatted(streamId));
+        }
+        return stream;
+    }
+
+    private static boolean isSingleKey(KeyRange keys) {
+        return keys.start().getSuccessor().equals(keys.end());
+    }
+}

@@ -1,0 +1,291 @@
+package io.tierstream.store.latest;
+
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.store.catalog.Catalog;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import io.tierstream.store.log.ContainerContext;
+import java.util.Deque;
+import io.tierstream.store.log.EntryLoader;
+import io.tierstream.protocol.model.ErrorCode;
+import java.util.concurrent.Executor;
+import java.util.HashMap;
+import io.tierstream.protocol.model.KeyRange;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.SequencedSet;
+import java.util.function.Supplier;
+import io.tierstream.store.index.Tasks;
+import io.tierstream.protocol.model.TierstreamException;
+import java.util.concurrent.TimeUnit;
+import io.tierstream.protocol.runtime.Timer;
+import java.util.TreeMap;
+
+/**
+ * Keeps a {@link KeyTable} for each stream with recent lookups, from the entry that was the first untiered one at its creation.
+ * Without a table it does nothing. Confined to the container's loop, apart from the tables and the scanner, which only the one
+ * running step uses, on {@code executor}.
+ */
+final class LogFollower {
+    /** Bounds what a lookup waits for. */
+    private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+    /** After this, a table with only some of the keys makes way for one that starts at a later entry, and may hold all. */
+    private static final long PARTIAL_TABLE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final int STEP_BYTES = 2 << 20;
+    private static final int MAX_BUILDING_TABLES = 4;
+    private static final int MAX_WAITING_QUERIES = 4096;
+
+    /** All tables have this part of the container's memory, and one of them half of that. */
+    private static final int MEMORY_DIVISOR = 4;
+
+    private static final long MIN_MEMORY_BYTES = 16 << 10;
+    private static final int TABLE_BYTES = 1 << 10;
+
+    private final ContainerContext context;
+    private final Catalog catalog;
+    private final Executor executor;
+    private final EntryLoader loader;
+    private final EntryScanner scanner = new EntryScanner();
+
+    /** The least recently queried one first. */
+    private final SequencedSet<FollowedTable> tables = new LinkedHashSet<>();
+
+    private @Nullable Timer timer;
+    private boolean running;
+
+    /**
+     * The events of a table's entries.
+     *
+     * @param indexUpdater completes when the key index covers all earlier entries
+     */
+    record Result(KeyTable.Page page, Supplier<CompletableFuture<Void>> indexUpdater) {}
+
+    /** Waits until its table has the entries below {@code endIndex}. */
+    private record Query(KeyRange keys, int maxBytes, long endIndex, CompletableFuture<Result> result) {}
+
+    private record Answer(FollowedTable table, Query query, KeyTable.@Nullable Page page) {}
+
+    private final class FollowedTable {
+        final long streamId;
+        final KeyTable content;
+        final Deque<Query> queries = new ArrayDeque<>();
+        final long creationNanos = context.loop().getNanos();
+        long queryNanos = creationNanos;
+        long nextIndex = Math.min(context.state().getFirstUntieredIndex(), context.writer().getCommittedIndex());
+        boolean building = true;
+        CompletableFuture<Void> indexUpdate;
+
+        // Of the content after the last step.
+        KeyRange range;
+        long byteCount = TABLE_BYTES;
+
+        FollowedTable(long streamId, KeyRange range) {
+            this.streamId = streamId;
+            this.range = range;
+            this.content = new KeyTable(range);
+            this.indexUpdate = catalog.getKeyIndex().updateStream(streamId);
+        }
+
+        CompletableFuture<Void> updateIndex() {
+            if (indexUpdate.isCompletedExceptionally()) {
+                indexUpdate = catalog.getKeyIndex().updateStream(streamId);
+            }
+            return indexUpdate;
+        }
+
+        boolean isUnneeded(long nowNanos) {
+            return queries.isEmpty()
+                    && (context.state().findLiveStream(streamId) == null
+                            || nowNanos - queryNanos > IDLE_TIMEOUT_NANOS
+                            || (!range.equals(KeyRange.ALL) && nowNanos - creationNanos > PARTIAL_TABLE_LIFETIME_NANOS));
+        }
+    }
+
+    LogFollower(ContainerContext context, Catalog catalog, Executor executor) {
+        this.context = context;
+        this.catalog = catalog;
+        this.executor = executor;
+        this.loader = new EntryLoader(context.log());
+    }
+
+    /** Returns the first events of {@code keys} in a suffix of the entries that are committed now. Failures are retryable. */
+    CompletableFuture<Result> findEvents(long streamId, KeyRange keys, int maxBytes) {
+        FollowedTable table = selectTable(streamId, keys);
+        if (table.queries.size() >= MAX_WAITING_QUERIES) {
+            throw new TierstreamException(
+                    ErrorCode.THROTTLED, "%d lookups of streamId=%d are waiting".formatted(MAX_WAITING_QUERIES, streamId));
+        }
+        var query = new Query(keys, maxBytes, context.writer().getCommittedIndex(), new CompletableFuture<>());
+        table.queries.addLast(query);
+        table.queryNanos = context.loop().getNanos();
+        tables.addLast(table);
+        startRound();
+        return query.result;
+    }
+
+    private FollowedTable selectTable(long streamId, KeyRange keys) {
+        boolean firstKeysCovered = false;
+        for (FollowedTable table : tables.reversed()) {
+            if (table.streamId == streamId && table.range.contains(keys.start())) {
+                return table;
+            }
+            firstKeysCovered |= table.streamId == streamId && table.range.contains(Bytes.EMPTY);
+        }
+        if (tables.stream().filter(table -> table.building).count() >= MAX_BUILDING_TABLES) {
+            throw new TierstreamException(
+                    ErrorCode.THROTTLED, "%d other lookups are scanning the journal".formatted(MAX_BUILDING_TABLES));
+        }
+        return new FollowedTable(streamId, firstKeysCovered ? keys : KeyRange.ALL);
+    }
+
+    /** A round has one step for each position in the log at which there are tables. Those at the tail share it. */
+    private void startRound() {
+        if (running) {
+            return;
+        }
+        running = true;
+        if (timer != null) {
+            timer.cancel();
+        }
+        long endIndex = context.writer().getCommittedIndex();
+        Map<Long, List<FollowedTable>> groups = new TreeMap<>(Comparator.reverseOrder());
+        tables.stream()
+                .filter(table -> table.nextIndex < endIndex || !table.queries.isEmpty())
+                .forEach(table -> groups.computeIfAbsent(table.nextIndex, _ -> new ArrayList<>()).add(table));
+        CompletableFuture<Void> round = CompletableFuture.completedFuture(null);
+        for (List<FollowedTable> group : groups.values()) {
+            round = round.thenCompose(_ -> runStep(group, endIndex));
+        }
+        Tasks.handleOutcome(context.loop(), round, _ -> finishRound(endIndex), error -> {
+            List.copyOf(tables).forEach(table -> removeTable(table, error));
+            finishRound(endIndex);
+        });
+    }
+
+    private void finishRound(long endIndex) {
+        long nowNanos = context.loop().getNanos();
+        tables.removeIf(table -> table.isUnneeded(nowNanos));
+        long excessBytes = tables.stream().mapToLong(table -> table.byteCount).sum() - getMemoryBytes();
+        for (FollowedTable table : List.copyOf(tables)) {
+            if (excessBytes > 0 && table.queries.isEmpty() && !table.equals(tables.getLast())) {
+                excessBytes -= table.byteCount;
+                tables.remove(table);
+            }
+        }
+        running = false;
+        if (tables.stream().anyMatch(table -> table.nextIndex < endIndex || !table.queries.isEmpty())) {
+            context.loop().execute(this::startRound);
+        } else if (!tables.isEmpty()) {
+            timer = context.loop().schedule(SCAN_INTERVAL_NANOS, this::startRound);
+        }
+    }
+
+    private CompletableFuture<Void> runStep(List<FollowedTable> group, long endIndex) {
+        long firstIndex = group.getFirst().nextIndex;
+        List<ByteBuf> entries = new ArrayList<>();
+        for (long byteCount = 0; firstIndex + entries.size() < endIndex && byteCount < STEP_BYTES; ) {
+            ByteBuf entry = context.cache().findEntry(firstIndex + entries.size());
+            if (entry == null) {
+                break;
+            }
+            entries.add(entry.retain());
+            byteCount += entry.readableBytes();
+        }
+        if (firstIndex == endIndex || !entries.isEmpty()) {
+            return scanEntries(group, entries);
+        }
+        var step = new CompletableFuture<CompletableFuture<Void>>();
+        loader.readEntries(firstIndex, endIndex, STEP_BYTES, loaded -> {
+            if (loaded.isEmpty()) {
+                var error = new TierstreamException(ErrorCode.UNAVAILABLE, "tiering has overtaken the lookup's scan");
+                group.forEach(table -> removeTable(table, error));
+                step.complete(CompletableFuture.completedFuture(null));
+            } else {
+                step.complete(scanEntries(group, loaded));
+            }
+        });
+        return step.thenCompose(scan -> scan);
+    }
+
+    /** Takes ownership of {@code entries}. After a segment that the scanner does not know, the next round repeats them. */
+    private CompletableFuture<Void> scanEntries(List<FollowedTable> group, List<ByteBuf> entries) {
+        long endIndex = group.getFirst().nextIndex + entries.size();
+        long maxTableBytes = getMemoryBytes() / 2;
+        List<EntryScanner.Target> targets = new ArrayList<>();
+        List<Answer> answers = new ArrayList<>();
+        for (FollowedTable table : group) {
+            targets.add(new EntryScanner.Target(table.streamId, table.content));
+            table.queries.stream()
+                    .takeWhile(query -> query.endIndex <= endIndex)
+                    .forEach(query -> answers.add(new Answer(table, query, null)));
+        }
+        return CompletableFuture.supplyAsync(() -> scanAndAnswer(entries, targets, maxTableBytes, answers), executor)
+                .whenCompleteAsync((_, _) -> {}, context.loop())
+                .thenCompose(unknownIds -> {
+                    for (FollowedTable table : group) {
+                        table.range = table.content.getRange();
+                        table.byteCount = TABLE_BYTES + table.content.getByteCount();
+                    }
+                    if (!unknownIds.isEmpty()) {
+                        return resolveSegments(unknownIds);
+                    }
+                    group.forEach(table -> table.nextIndex = endIndex);
+                    answers.forEach(LogFollower::completeQuery);
+                    return CompletableFuture.completedFuture(null);
+                });
+    }
+
+    /** Runs on the executor. It sets the pages of {@code answers}, unless it returns unknown segments. */
+    private List<Long> scanAndAnswer(
+            List<ByteBuf> entries, List<EntryScanner.Target> targets, long maxTableBytes, List<Answer> answers) {
+        try {
+            List<Long> unknownIds = scanner.scanEntries(entries, targets, maxTableBytes);
+            if (unknownIds.isEmpty()) {
+                answers.replaceAll(answer -> new Answer(
+                        answer.table, answer.query, answer.table.content.findEvents(answer.query.keys, answer.query.maxBytes)));
+            }
+            return unknownIds;
+        } finally {
+            entries.forEach(ByteBuf::release);
+        }
+    }
+
+    private CompletableFuture<Void> resolveSegments(List<Long> segmentIds) {
+        Map<Long, Long> streamIds = new HashMap<>();
+        return Tasks.mapInParallel(segmentIds, segmentId -> catalog.loadSegment(segmentId)
+                        .thenAccept(found -> streamIds.put(
+                                segmentId,
+                                found.map(segment -> segment.getStream().streamId()).orElse(-1L))))
+                .thenRun(() -> scanner.addSegments(streamIds));
+    }
+
+    private static void completeQuery(Answer answer) {
+        answer.table.queries.removeFirst();
+        answer.table.building = false;
+        if (answer.page == null) {
+            answer.query.result.completeExceptionally(
+                    new TierstreamException(ErrorCode.THROTTLED, "the stream's untiered keys exceed the memory for lookups"));
+        } else {
+            answer.query.result.complete(new Result(answer.page, answer.table::updateIndex));
+        }
+    }
+
+    private void removeTable(FollowedTable table, TierstreamException error) {
+        tables.remove(table);
+        table.queries.forEach(query -> query.result.completeExceptionally(error));
+    }
+
+    private long getMemoryBytes() {
+        return Math.max(context.budget().getMemoryBytes() / MEMORY_DIVISOR, MIN_MEMORY_BYTES);
+    }
+}
