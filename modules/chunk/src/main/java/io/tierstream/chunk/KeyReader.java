@@ -1,16 +1,15 @@
 package io.tierstream.chunk;
 
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.message.LatestMessage.LatestEvent;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Slice;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
-import io.tierstream.protocol.message.LatestMessage.LatestEvent;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.tierstream.protocol.model.Slice;
-
-import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the last event of each key of a slice, without decoding its values. Thread-safe. */
 public final class KeyReader {
@@ -39,7 +38,9 @@ public final class KeyReader {
                 if (row + 1 == keys.length || !Objects.equals(keys[row], keys[row + 1])) {
                     Bytes key = Objects.requireNonNullElse(keys[row], Bytes.EMPTY);
                     eventsByKey.merge(
-                            key, new LatestEvent(key, appendTimes[row], segmentId, offsets[row], null), LatestEvent::selectLater);
+                            key,
+                            new LatestEvent(key, appendTimes[row], segmentId, offsets[row], null),
+                            LatestEvent::selectLater);
                 }
             }
             return eventsByKey.values();

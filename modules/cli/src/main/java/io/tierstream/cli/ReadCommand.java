@@ -1,7 +1,5 @@
 package io.tierstream.cli;
 
-import java.util.stream.Stream;
-
 import io.tierstream.cli.output.StandardOutput;
 import io.tierstream.cli.read.CommandOutput;
 import io.tierstream.cli.read.ConfirmedOutput;
@@ -29,6 +27,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -110,7 +109,8 @@ final class ReadCommand implements Callable<Integer> {
 
     @Option(
             names = "--latest",
-            description = "Only the latest event of each selected key, in key order. Allows --key, --key-prefix and --format.")
+            description =
+                    "Only the latest event of each selected key, in key order. Allows --key, --key-prefix and --format.")
     boolean latest;
 
     @Option(
@@ -196,10 +196,19 @@ final class ReadCommand implements Callable<Integer> {
 
     private void checkLatestOptions() {
         boolean hasOtherOption = Stream.of(
-                        startPosition, cutFile, savedCutFile, toTime, eventFromTime, eventToTime, speed, groupName, command)
+                        startPosition,
+                        cutFile,
+                        savedCutFile,
+                        toTime,
+                        eventFromTime,
+                        eventToTime,
+                        speed,
+                        groupName,
+                        command)
                 .anyMatch(Objects::nonNull);
         if (hasOtherOption || follow || untiered) {
-            throw Converters.createUsageError("of the options of `read`, --latest allows only --key, --key-prefix and --format");
+            throw Converters.createUsageError(
+                    "of the options of `read`, --latest allows only --key, --key-prefix and --format");
         }
     }
 

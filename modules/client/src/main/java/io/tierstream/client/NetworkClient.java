@@ -1,12 +1,10 @@
 package io.tierstream.client;
 
-import io.tierstream.protocol.model.Bytes;
-import io.tierstream.client.latest.LatestReader;
-import java.util.Optional;
-
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tierstream.client.cluster.CredentialTransport;
+import io.tierstream.client.latest.LatestReader;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
@@ -17,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;

@@ -1,8 +1,7 @@
 package io.tierstream.client;
 
-import io.tierstream.client.latest.LatestReader;
-
 import io.tierstream.client.cluster.Failures;
+import io.tierstream.client.latest.LatestReader;
 import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.ListCursor;
 import io.tierstream.client.reader.StreamReader;
@@ -73,8 +72,9 @@ final class QueuedEventReader implements ResumableReader, StreamReader.Listener 
     /** Opens a reader without a cut. */
     static EventReader openLatest(ClientLoop loop, String streamName, ReaderOptions options) {
         var queue = new QueuedEventReader(loop);
-        return queue.startReader(() -> LatestReader.open(loop.getCluster(), loop.getLayouts(), streamName, options, queue)
-                .thenApply(reader -> reader::close));
+        return queue.startReader(
+                () -> LatestReader.open(loop.getCluster(), loop.getLayouts(), streamName, options, queue)
+                        .thenApply(reader -> reader::close));
     }
 
     /** {@code opener} runs on the loop, and returns the action that closes what it has opened. */

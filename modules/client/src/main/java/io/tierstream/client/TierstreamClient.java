@@ -1,9 +1,8 @@
 package io.tierstream.client;
 
 import io.tierstream.protocol.model.Bytes;
-import java.util.Optional;
-
 import io.tierstream.protocol.model.TierstreamException;
+import java.util.Optional;
 
 /**
  * The entry point of the Java API. Thread-safe. All its writers and readers share a few daemon threads.

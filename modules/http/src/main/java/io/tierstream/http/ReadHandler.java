@@ -1,13 +1,12 @@
 package io.tierstream.http;
 
-import io.tierstream.client.latest.LatestReader;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.latest.LatestReader;
 import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.client.reader.StreamReader;
@@ -121,10 +120,11 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
             return LatestReader.open(clients.getCluster(), clients.getLayouts(), streamName, options, this)
                     .thenApply(opened -> opened::close);
         }
-        return StreamReader.open(clients.getCluster(), memory, streamName, options, this).thenApply(opened -> {
-            reader = opened;
-            return opened::close;
-        });
+        return StreamReader.open(clients.getCluster(), memory, streamName, options, this)
+                .thenApply(opened -> {
+                    reader = opened;
+                    return opened::close;
+                });
     }
 
     @Override

@@ -35,7 +35,9 @@ public enum Route {
     READ_FROM_CUT(
             "POST",
             "/v1/streams/{stream}/read",
-            READ_EVENTS.queryNames.stream().filter(name -> !name.equals("from") && !name.equals("latest")).toArray(String[]::new)),
+            READ_EVENTS.queryNames.stream()
+                    .filter(name -> !name.equals("from") && !name.equals("latest"))
+                    .toArray(String[]::new)),
     LIST_STREAMS("GET", "/v1/streams", "after"),
     CREATE_STREAM("PUT", "/v1/streams/{stream}"),
     DESCRIBE_STREAM("GET", "/v1/streams/{stream}"),

@@ -1,9 +1,8 @@
 package io.tierstream.http;
 
-import io.tierstream.client.partition.LayoutCache;
-
 import io.tierstream.client.WriterOptions;
 import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.partition.LayoutCache;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.protocol.model.Address;

@@ -1,14 +1,12 @@
 package io.tierstream.server;
 
-import io.tierstream.client.EventReader;
-import java.util.TreeMap;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tierstream.client.Event;
+import io.tierstream.client.EventReader;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.GroupStart.Cut;
 import io.tierstream.client.ReaderOptions;
@@ -31,6 +29,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -113,10 +112,13 @@ class FormatSampleTest {
                 Map<Bytes, Event> expected = new TreeMap<>();
                 readAll(cluster.client.createReader(stream.name(), ReaderOptions.DEFAULT)).stream()
                         .sorted(Comparator.comparingLong(Event::appendTimeMicros))
-                        .forEach(event -> expected.put(event.key() == null ? Bytes.EMPTY : Bytes.wrap(event.key()), event));
+                        .forEach(event ->
+                                expected.put(event.key() == null ? Bytes.EMPTY : Bytes.wrap(event.key()), event));
                 assertThat(readAll(cluster.client.createLatestReader(stream.name(), ReaderOptions.DEFAULT)))
                         .map(event -> SampleCluster.describeEvent(stream.name(), event))
-                        .isEqualTo(expected.values().stream().map(event -> SampleCluster.describeEvent(stream.name(), event)).toList());
+                        .isEqualTo(expected.values().stream()
+                                .map(event -> SampleCluster.describeEvent(stream.name(), event))
+                                .toList());
             }
         }
     }

@@ -217,16 +217,12 @@ final class SampleCluster implements AutoCloseable {
 
     static String describeEvent(String streamName, Event event) {
         return "%s at %d:%d %d"
-                            .formatted(
-                                    describeContent(
-                                            streamName,
-                                            event.key(),
-                                            event.value(),
-                                            event.eventTimeMicros(),
-                                            event.headers()),
-                                    event.segmentId(),
-                                    event.offset(),
-                                    event.appendTimeMicros());
+                .formatted(
+                        describeContent(
+                                streamName, event.key(), event.value(), event.eventTimeMicros(), event.headers()),
+                        event.segmentId(),
+                        event.offset(),
+                        event.appendTimeMicros());
     }
 
     static List<String> readEvents(TierstreamClient client, String streamName, ReaderOptions options) {

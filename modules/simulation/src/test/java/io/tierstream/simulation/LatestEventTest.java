@@ -1,42 +1,42 @@
 package io.tierstream.simulation;
 
-import io.tierstream.store.config.CatalogConfig;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tierstream.simulation.history.BucketChecker;
-import io.tierstream.protocol.model.Bytes;
-import io.tierstream.simulation.swarm.Choices;
-import io.tierstream.protocol.runtime.Completions;
-import io.tierstream.simulation.swarm.Coverage;
-import java.time.Duration;
-import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.client.Event;
-import io.tierstream.store.index.IndexEntry;
-import java.util.stream.IntStream;
+import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.latest.LatestReader;
-import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.client.partition.LayoutCache;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.RestoreMessage;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.runtime.Completions;
+import io.tierstream.simulation.history.BucketChecker;
+import io.tierstream.simulation.swarm.Choices;
+import io.tierstream.simulation.swarm.Coverage;
+import io.tierstream.store.config.CatalogConfig;
+import io.tierstream.store.config.StoreConfig;
+import io.tierstream.store.index.IndexEntry;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tierstream.client.ReaderOptions;
-import io.tierstream.protocol.message.RestoreMessage;
 import java.util.Set;
-import io.tierstream.store.config.StoreConfig;
-import java.util.stream.Stream;
-import io.tierstream.protocol.model.StreamConfig;
-import org.junit.jupiter.api.Test;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** Compares lookups of the latest events with a scan of the stream. */
 class LatestEventTest {
     private static final String STREAM_NAME = "fleet";
-    private static final List<Bytes> KEYS = Stream.of("a", "b", "c", "d", "e", "f").map(Bytes::ofUtf8).toList();
+    private static final List<Bytes> KEYS =
+            Stream.of("a", "b", "c", "d", "e", "f").map(Bytes::ofUtf8).toList();
 
     private RestoreScenario scenario = new RestoreScenario(1, Duration.ofSeconds(1), 3);
     private LayoutCache layouts = new LayoutCache(scenario.getClient());
@@ -105,8 +105,10 @@ class LatestEventTest {
         flushStream();
         assertLookupsMatchScan();
         restartCluster(); // The new owners continue the index without another lookup.
-        Event expected = scenario.readEvents(STREAM_NAME, ReaderOptions.DEFAULT.withKey(KEYS.getFirst())).getFirst();
-        Set<String> firstKeys = Set.copyOf(scenario.getCluster().getObjectStore().getKeys());
+        Event expected = scenario.readEvents(STREAM_NAME, ReaderOptions.DEFAULT.withKey(KEYS.getFirst()))
+                .getFirst();
+        Set<String> firstKeys =
+                Set.copyOf(scenario.getCluster().getObjectStore().getKeys());
         for (int count = 0; count < 20; count++) {
             scenario.appendEvents(STREAM_NAME, KEYS.subList(1, 6));
             scenario.scaleStream(STREAM_NAME);
@@ -114,9 +116,12 @@ class LatestEventTest {
         }
         scenario.world.runFor(Duration.ofSeconds(10));
         restartCluster();
-        var _ = scenario.getCluster().getObjectStore().removeObjects(key -> key.startsWith("data/") && !firstKeys.contains(key));
+        var _ = scenario.getCluster()
+                .getObjectStore()
+                .removeObjects(key -> key.startsWith("data/") && !firstKeys.contains(key));
 
-        assertThat(findEvent(KEYS.getFirst()).map(LatestEventTest::describeEvent)).contains(describeEvent(expected));
+        assertThat(findEvent(KEYS.getFirst()).map(LatestEventTest::describeEvent))
+                .contains(describeEvent(expected));
     }
 
     @Test
@@ -143,7 +148,8 @@ class LatestEventTest {
 
     @Test
     void pagesThroughMoreKeysThanFitInMemory() {
-        StoreConfig config = StoreConfig.createDefault(1 << 20).withWindow(64 << 10, Duration.ofSeconds(30).toNanos());
+        StoreConfig config = StoreConfig.createDefault(1 << 20)
+                .withWindow(64 << 10, Duration.ofSeconds(30).toNanos());
         scenario = new RestoreScenario(1, config, 3);
         layouts = new LayoutCache(scenario.getClient());
         scenario.createStream(STREAM_NAME, 3);
@@ -203,14 +209,17 @@ class LatestEventTest {
         scenario.readEvents(STREAM_NAME)
                 .forEach(event -> expected.put(Bytes.wrap(Objects.requireNonNull(event.key())), describeEvent(event)));
         for (Bytes key : KEYS) {
-            assertThat(findEvent(key).map(LatestEventTest::describeEvent)).isEqualTo(Optional.ofNullable(expected.get(key)));
+            assertThat(findEvent(key).map(LatestEventTest::describeEvent))
+                    .isEqualTo(Optional.ofNullable(expected.get(key)));
         }
         List<Event> events = ScriptedCluster.collectEvents(
                 scenario.world,
                 scenario.getClient(),
-                listener -> LatestReader.open(scenario.getClient(), layouts, STREAM_NAME, ReaderOptions.DEFAULT, listener)
+                listener -> LatestReader.open(
+                                scenario.getClient(), layouts, STREAM_NAME, ReaderOptions.DEFAULT, listener)
                         .thenApply(reader -> reader::close));
-        assertThat(events.stream().map(LatestEventTest::describeEvent).toList()).isEqualTo(List.copyOf(expected.values()));
+        assertThat(events.stream().map(LatestEventTest::describeEvent).toList())
+                .isEqualTo(List.copyOf(expected.values()));
     }
 
     private Optional<Event> findEvent(Bytes key) {

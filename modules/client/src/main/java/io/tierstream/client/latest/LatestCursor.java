@@ -1,36 +1,36 @@
 package io.tierstream.client.latest;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.tierstream.protocol.model.Bytes;
-import io.tierstream.client.cluster.ClusterClient;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
+import io.netty.buffer.Unpooled;
 import io.tierstream.client.Event;
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.reader.EventFilter;
 import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.LatestMessage;
 import io.tierstream.protocol.message.LatestMessage.FindLatestEvents;
-import io.tierstream.client.cluster.Futures;
-import java.util.HashMap;
-import java.util.HashSet;
-import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.message.LatestMessage.LatestEvent;
 import io.tierstream.protocol.message.LatestMessage.LatestEvents;
-import io.tierstream.protocol.message.LatestMessage;
-import io.tierstream.protocol.message.ControllerMessage.Layout;
-import java.util.List;
 import io.tierstream.protocol.message.LatestMessage.LoadLatestEvents;
 import io.tierstream.protocol.message.LatestMessage.LoadedEvents;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
-import java.util.Set;
 import io.tierstream.protocol.model.StreamInfo;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
-import io.netty.buffer.Unpooled;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Yields the latest event of each key of a range, in key order, by merging the pages of the stream's containers. It needs no
@@ -98,7 +98,9 @@ final class LatestCursor {
 
     private void advance(CompletableFuture<List<Event>> result) {
         List<CompletableFuture<Void>> requests = new ArrayList<>();
-        if (sources.values().stream().noneMatch(Source::needsPage) && !allContainersAdded && !isAnsweredByKeySegment()) {
+        if (sources.values().stream().noneMatch(Source::needsPage)
+                && !allContainersAdded
+                && !isAnsweredByKeySegment()) {
             addAllContainers();
         }
         for (Source source : List.copyOf(sources.values())) {
@@ -109,7 +111,8 @@ final class LatestCursor {
         if (requests.isEmpty()) {
             List<Event> events = new ArrayList<>();
             Source unloaded = mergeEvents(events);
-            if (!events.isEmpty() || (unloaded == null && sources.values().stream().noneMatch(Source::needsPage))) {
+            if (!events.isEmpty()
+                    || (unloaded == null && sources.values().stream().noneMatch(Source::needsPage))) {
                 result.complete(events);
                 return;
             } else if (unloaded != null) {
@@ -117,7 +120,10 @@ final class LatestCursor {
             }
         }
         Futures.handleOutcome(
-                cluster.getLoop(), Futures.collectResults(requests), ignored -> advance(result), result::completeExceptionally);
+                cluster.getLoop(),
+                Futures.collectResults(requests),
+                ignored -> advance(result),
+                result::completeExceptionally);
     }
 
     /** Any event in the key's active segment follows those in other containers, which then need not be asked. */
@@ -154,16 +160,18 @@ final class LatestCursor {
     private CompletableFuture<Void> fetchPage(Source source) {
         List<Long> segmentIds = List.copyOf(source.uncheckedIds);
         Bytes firstKey = segmentIds.isEmpty() ? Objects.requireNonNull(source.nextKey) : keys.start();
-        var request = new FindLatestEvents(getStream().streamId(), new KeyRange(firstKey, keys.end()), segmentIds, pageBytes);
-        return cluster.callContainer(source.containerId, request, LatestEvents.class).thenAccept(page -> {
-            source.uncheckedIds.subList(0, segmentIds.size()).clear();
-            source.events.clear();
-            page.events().stream()
-                    .filter(event -> event.appendTimeMicros() >= layout.startTimeMicros())
-                    .forEach(source.events::add);
-            source.nextKey = page.nextKey();
-            addSegments(page.successors());
-        });
+        var request =
+                new FindLatestEvents(getStream().streamId(), new KeyRange(firstKey, keys.end()), segmentIds, pageBytes);
+        return cluster.callContainer(source.containerId, request, LatestEvents.class)
+                .thenAccept(page -> {
+                    source.uncheckedIds.subList(0, segmentIds.size()).clear();
+                    source.events.clear();
+                    page.events().stream()
+                            .filter(event -> event.appendTimeMicros() >= layout.startTimeMicros())
+                            .forEach(source.events::add);
+                    source.nextKey = page.nextKey();
+                    addSegments(page.successors());
+                });
     }
 
     /** Moves events to {@code output} until a source needs a page. Returns the source whose first event needs its record, if any. */
@@ -171,7 +179,8 @@ final class LatestCursor {
         while (sources.values().stream().noneMatch(Source::needsPage)) {
             Source latest = null;
             for (Source source : sources.values()) {
-                if (!source.events.isEmpty() && (latest == null || replaces(source.events.element(), latest.events.element()))) {
+                if (!source.events.isEmpty()
+                        && (latest == null || replaces(source.events.element(), latest.events.element()))) {
                     latest = source;
                 }
             }
@@ -198,37 +207,42 @@ final class LatestCursor {
     /** Loads the source's first record, and the following ones that no other source is known to supersede. */
     private CompletableFuture<Void> loadRecords(Source source) {
         Map<Bytes, LatestEvent> latestByKey = new HashMap<>();
-        sources.values().forEach(other -> other.events.forEach(
-                event -> latestByKey.merge(event.key(), event, LatestEvent::selectLater)));
+        sources.values()
+                .forEach(other ->
+                        other.events.forEach(event -> latestByKey.merge(event.key(), event, LatestEvent::selectLater)));
         List<LatestEvent> unloaded = source.events.stream()
                 .filter(event -> event.record() == null && event.equals(latestByKey.get(event.key())))
                 .toList();
         var request = new LoadLatestEvents(getStream().streamId(), unloaded, pageBytes);
-        return cluster.callContainer(source.containerId, request, LoadedEvents.class).thenAccept(answer -> {
-            Map<Bytes, LatestEvent> loadedByKey = new HashMap<>();
-            answer.events().forEach(event -> loadedByKey.put(event.key(), event));
-            for (Source other : sources.values()) {
-                for (int count = other.events.size(); count > 0; count--) {
-                    LatestEvent event = other.events.remove();
-                    LatestEvent loaded = loadedByKey.get(event.key());
-                    if (loaded == null) {
-                        other.events.add(event);
-                    } else if (other.equals(source) && loaded.record() != null) {
-                        other.events.add(loaded); // If it has expired, so have the key's earlier events.
+        return cluster.callContainer(source.containerId, request, LoadedEvents.class)
+                .thenAccept(answer -> {
+                    Map<Bytes, LatestEvent> loadedByKey = new HashMap<>();
+                    answer.events().forEach(event -> loadedByKey.put(event.key(), event));
+                    for (Source other : sources.values()) {
+                        for (int count = other.events.size(); count > 0; count--) {
+                            LatestEvent event = other.events.remove();
+                            LatestEvent loaded = loadedByKey.get(event.key());
+                            if (loaded == null) {
+                                other.events.add(event);
+                            } else if (other.equals(source) && loaded.record() != null) {
+                                other.events.add(loaded); // If it has expired, so have the key's earlier events.
+                            }
+                        }
                     }
-                }
-            }
-        });
+                });
     }
 
     private static Event decodeEvent(LatestEvent event) {
-        ByteBuf record = Unpooled.wrappedBuffer(Objects.requireNonNull(event.record()).getArray());
+        ByteBuf record =
+                Unpooled.wrappedBuffer(Objects.requireNonNull(event.record()).getArray());
         return new Event(
                 EventRecord.isKeyNull(record, 0) ? null : event.key().getArray(),
                 EventRecord.isValueNull(record, 0)
                         ? null
-                        : ByteBufUtil.getBytes(record, EventRecord.getValueIndex(record, 0), EventRecord.getValueLength(record, 0)),
-                EventRecord.decodeHeaders(record, EventRecord.getHeadersIndex(record, 0), EventRecord.getHeadersLength(record, 0)),
+                        : ByteBufUtil.getBytes(
+                                record, EventRecord.getValueIndex(record, 0), EventRecord.getValueLength(record, 0)),
+                EventRecord.decodeHeaders(
+                        record, EventRecord.getHeadersIndex(record, 0), EventRecord.getHeadersLength(record, 0)),
                 EventRecord.getEventTimeMicros(record, 0),
                 event.appendTimeMicros(),
                 event.segmentId(),

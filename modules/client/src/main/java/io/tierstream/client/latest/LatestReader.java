@@ -1,24 +1,24 @@
 package io.tierstream.client.latest;
 
-import io.tierstream.protocol.model.Bytes;
-import io.tierstream.client.cluster.ClusterClient;
-import java.util.concurrent.CompletableFuture;
-import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.client.Event;
-import io.tierstream.client.reader.EventBatch;
-import io.tierstream.client.reader.EventFilter;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
-import io.tierstream.protocol.message.ControllerMessage.Layout;
-import io.tierstream.client.partition.LayoutCache;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.tierstream.client.ReaderOptions;
-import io.tierstream.client.reader.StreamReader;
 import io.tierstream.client.cluster.StreamStarts;
+import io.tierstream.client.partition.LayoutCache;
+import io.tierstream.client.reader.EventBatch;
+import io.tierstream.client.reader.EventFilter;
+import io.tierstream.client.reader.StreamReader;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the latest event of each selected key to a listener, in key order, one batch at a time. Once open, it waits
@@ -53,7 +53,11 @@ public final class LatestReader {
 
     /** Starts a reader, when its first events have arrived. Of {@code options}, only the selection by key and the buffer size may be set. */
     public static CompletableFuture<LatestReader> open(
-            ClusterClient cluster, LayoutCache layouts, String streamName, ReaderOptions options, StreamReader.Listener listener) {
+            ClusterClient cluster,
+            LayoutCache layouts,
+            String streamName,
+            ReaderOptions options,
+            StreamReader.Listener listener) {
         checkOptions(options);
         return startCursor(cluster, layouts, streamName, options).thenApply(start -> {
             var reader = new LatestReader(cluster, start.cursor, listener);
@@ -97,8 +101,7 @@ public final class LatestReader {
             ClusterClient cluster, Layout layout, ReaderOptions options) {
         var filter = new EventFilter(options, layout.stream().config().routing());
         var cursor = new LatestCursor(cluster, layout, filter, options.bufferBytes());
-        return cursor.fetchEvents()
-                .thenApply(events -> new Start(cursor, events));
+        return cursor.fetchEvents().thenApply(events -> new Start(cursor, events));
     }
 
     private void fetchEvents() {

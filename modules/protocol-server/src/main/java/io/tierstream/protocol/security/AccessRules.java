@@ -1,7 +1,5 @@
 package io.tierstream.protocol.security;
 
-import io.tierstream.protocol.message.LatestMessage;
-
 import static io.tierstream.protocol.model.Right.ADMIN;
 import static io.tierstream.protocol.model.Right.APPEND;
 import static io.tierstream.protocol.model.Right.READ;
@@ -15,6 +13,7 @@ import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.GroupMessage;
 import io.tierstream.protocol.message.IcebergMessage;
 import io.tierstream.protocol.message.JournalMessage;
+import io.tierstream.protocol.message.LatestMessage;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.MetricsMessage;
 import io.tierstream.protocol.message.PartitionMessage;
@@ -234,8 +233,12 @@ public final class AccessRules {
         allow(
                 RetentionMessage.CheckLineageMark.class,
                 (message, access) -> access.checkStreamId(READ, message.streamId()));
-        allow(LatestMessage.FindLatestEvents.class, (message, access) -> access.checkStreamId(READ, message.streamId()));
-        allow(LatestMessage.LoadLatestEvents.class, (message, access) -> access.checkStreamId(READ, message.streamId()));
+        allow(
+                LatestMessage.FindLatestEvents.class,
+                (message, access) -> access.checkStreamId(READ, message.streamId()));
+        allow(
+                LatestMessage.LoadLatestEvents.class,
+                (message, access) -> access.checkStreamId(READ, message.streamId()));
         allow(SegmentMessage.ListChunks.class, (message, access) -> access.checkStreamId(READ, message.streamId()));
 
         // Iceberg tables.

@@ -1,12 +1,12 @@
 package io.tierstream.protocol.message;
 
 import io.tierstream.protocol.model.Bytes;
-import java.util.Comparator;
 import io.tierstream.protocol.model.KeyRange;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.schema.TypeId;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Lookups of the latest event of each key among those that one container holds. A null key counts as the empty key. */
 public sealed interface LatestMessage extends Message {
@@ -18,9 +18,15 @@ public sealed interface LatestMessage extends Message {
      *
      * @param record its plain {@code EventRecord}, or null if that must be loaded with {@link LoadLatestEvents}
      */
-    record LatestEvent(Bytes key, long appendTimeMicros, long segmentId, long offset, @Nullable Bytes record) {
+    record LatestEvent(
+            Bytes key,
+            long appendTimeMicros,
+            long segmentId,
+            long offset,
+            @Nullable Bytes record) {
         /** No component decreases along a key. The time orders a key that is in several partitions. */
-        private static final Comparator<LatestEvent> APPEND_ORDER = Comparator.comparingLong(LatestEvent::appendTimeMicros)
+        private static final Comparator<LatestEvent> APPEND_ORDER = Comparator.comparingLong(
+                        LatestEvent::appendTimeMicros)
                 .thenComparingLong(LatestEvent::segmentId)
                 .thenComparingLong(LatestEvent::offset);
 
@@ -47,7 +53,8 @@ public sealed interface LatestMessage extends Message {
      * @param maxBytes the page ends with the event that reaches this size
      */
     @TypeId(1380)
-    record FindLatestEvents(long streamId, KeyRange keys, List<Long> segmentIds, int maxBytes) implements LatestMessage {}
+    record FindLatestEvents(long streamId, KeyRange keys, List<Long> segmentIds, int maxBytes)
+            implements LatestMessage {}
 
     /**
      * One page, in key order.

@@ -1,9 +1,9 @@
 package io.tierstream.simulation.history;
 
-import io.tierstream.protocol.model.Bytes;
 import io.tierstream.client.Event;
-import java.util.NavigableMap;
 import io.tierstream.client.ReaderOptions;
+import io.tierstream.protocol.model.Bytes;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** One lookup of the latest events of a key or prefix, and its check against the final read. */
@@ -35,13 +35,15 @@ public final class LatestRead {
             StoredEvent stored = stream.getEvent(EventContent.parseEventId(event));
             Bytes key = stored.append().getContent().getOrderingKey();
             if (!stored.append().getContent().matchesEvent(event)
-                    || !stored.equals(
-                            new StoredEvent(stored.append(), event.segmentId(), event.offset(), event.appendTimeMicros()))) {
-                throw new Violation(Violation.Kind.UNKNOWN_EVENT, "%s returned %s for %s".formatted(read, event, stored));
+                    || !stored.equals(new StoredEvent(
+                            stored.append(), event.segmentId(), event.offset(), event.appendTimeMicros()))) {
+                throw new Violation(
+                        Violation.Kind.UNKNOWN_EVENT, "%s returned %s for %s".formatted(read, event, stored));
             } else if (!read.selectsKey(key)) {
                 throw new Violation(Violation.Kind.EXCLUDED_EVENT, "%s returned %s".formatted(read, stored));
             } else if (foundByKey.ceilingKey(key) != null) {
-                throw new Violation(Violation.Kind.WRONG_ORDER, "%s returned %s out of key order".formatted(read, stored));
+                throw new Violation(
+                        Violation.Kind.WRONG_ORDER, "%s returned %s out of key order".formatted(read, stored));
             }
             foundByKey.put(key, stored);
         }
@@ -51,7 +53,8 @@ public final class LatestRead {
                 for (StoredEvent later : events.subList(events.indexOf(found) + 1, events.size())) {
                     if (later.append().getConfirmedTick() < read.startTick) {
                         throw new Violation(
-                                Violation.Kind.SKIPPED_EVENT, "%s returned %s instead of %s".formatted(read, found, later));
+                                Violation.Kind.SKIPPED_EVENT,
+                                "%s returned %s instead of %s".formatted(read, found, later));
                     }
                 }
             }

@@ -1,17 +1,16 @@
 package io.tierstream.simulation.workload;
 
-import io.tierstream.protocol.model.Bytes;
-import io.tierstream.simulation.swarm.Choices;
-import io.tierstream.client.reader.EventBatch;
-import io.tierstream.simulation.history.LatestRead;
+import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.latest.LatestReader;
 import io.tierstream.client.partition.LayoutCache;
-import java.util.List;
-import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.StreamReader;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.TierstreamException;
-
+import io.tierstream.simulation.history.LatestRead;
+import io.tierstream.simulation.swarm.Choices;
 import io.tierstream.simulation.workload.TestStream.Phase;
+import java.util.List;
 
 /** Looks up the latest events of seeded keys and prefixes, one lookup at a time. At the end, one of all keys must complete. */
 final class LatestActor implements Actor {
@@ -73,7 +72,9 @@ final class LatestActor implements Actor {
         void start() {
             if (!options.exactKey()) {
                 client.handleOutcome(
-                        LatestReader.open(client.cluster(), layouts, stream.name, options, this), _ -> {}, this::onFailure);
+                        LatestReader.open(client.cluster(), layouts, stream.name, options, this),
+                        _ -> {},
+                        this::onFailure);
                 return;
             }
             client.handleOutcome(

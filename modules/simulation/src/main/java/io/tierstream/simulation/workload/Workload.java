@@ -1,9 +1,8 @@
 package io.tierstream.simulation.workload;
 
-import io.tierstream.simulation.history.LatestRead;
-
 import io.tierstream.protocol.model.Address;
 import io.tierstream.simulation.history.HistoryChecker;
+import io.tierstream.simulation.history.LatestRead;
 import io.tierstream.simulation.history.TopicChecker;
 import io.tierstream.simulation.swarm.Choices;
 import io.tierstream.simulation.swarm.Coverage;

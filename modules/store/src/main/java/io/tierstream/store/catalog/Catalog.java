@@ -1,7 +1,5 @@
 package io.tierstream.store.catalog;
 
-import io.tierstream.store.index.IndexEntry;
-
 import io.tierstream.protocol.message.IcebergMessage.CompareProgress;
 import io.tierstream.protocol.message.IcebergMessage.ContainerRequest;
 import io.tierstream.protocol.message.Message;
@@ -12,6 +10,7 @@ import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.store.index.BucketClient;
+import io.tierstream.store.index.IndexEntry;
 import io.tierstream.store.index.IndexEntry.DroppedPrefix;
 import io.tierstream.store.index.IndexEntry.SegmentEntry;
 import io.tierstream.store.index.IndexEntry.SliceEntry;
@@ -116,7 +115,8 @@ public final class Catalog implements TieringCatalog {
         scheduleStep(
                 "fingerprint expiry", () -> expirer.expireFingerprints().thenApply(_ -> intervalNanos), intervalNanos);
         keyIndex = new KeyIndex(context, updater, this);
-        scheduleStep("key index update", () -> keyIndex.updateAllStreams().thenApply(_ -> intervalNanos), intervalNanos);
+        scheduleStep(
+                "key index update", () -> keyIndex.updateAllStreams().thenApply(_ -> intervalNanos), intervalNanos);
         startTask("compaction", () -> runAfterRetention(compactor::compactNextStream));
         startTask("chunk merge", () -> runAfterRetention(merger::mergeNextChunks));
         startTask("garbage collection", () -> {
@@ -344,7 +344,8 @@ public final class Catalog implements TieringCatalog {
                         current.map(IndexEntry::getReferencedKey).equals(Optional.of(slice.objectKey()))
                                 ? failure
                                 : new TierstreamException(
-                                        ErrorCode.UNAVAILABLE, "key='%s' has been replaced".formatted(slice.objectKey())))));
+                                        ErrorCode.UNAVAILABLE,
+                                        "key='%s' has been replaced".formatted(slice.objectKey())))));
     }
 
     public KeyIndex getKeyIndex() {

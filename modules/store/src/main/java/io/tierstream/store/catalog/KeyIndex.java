@@ -1,22 +1,22 @@
 package io.tierstream.store.catalog;
 
-import java.util.concurrent.atomic.AtomicLong;
+import io.tierstream.protocol.message.LatestMessage.LatestEvent;
+import io.tierstream.protocol.message.SegmentMessage;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.runtime.CoalescingRunner;
-import java.util.concurrent.CompletableFuture;
 import io.tierstream.protocol.runtime.Completions;
-import java.util.HashMap;
 import io.tierstream.store.index.IndexEntry;
 import io.tierstream.store.index.IndexRange;
-import io.tierstream.protocol.model.KeyRange;
-import io.tierstream.protocol.message.LatestMessage.LatestEvent;
+import io.tierstream.store.index.Tasks;
+import io.tierstream.store.state.StoredStream;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.tierstream.protocol.message.SegmentMessage;
-import io.tierstream.store.state.StoredStream;
-import io.tierstream.store.index.Tasks;
-import java.util.TreeMap;
 
 /**
  * The position of each key's last tiered event in this container, as entries of its index. A stream has none until its first
@@ -77,7 +77,8 @@ public final class KeyIndex {
     CompletableFuture<Void> updateAllStreams() {
         CompletableFuture<Void> listing =
                 intervalCount++ % INTERVALS_PER_LISTING == 0 ? listStreams() : CompletableFuture.completedFuture(null);
-        return listing.thenCompose(_ -> Tasks.mapInParallel(List.copyOf(indexedVersions.keySet()), this::updateInBackground))
+        return listing.thenCompose(
+                        _ -> Tasks.mapInParallel(List.copyOf(indexedVersions.keySet()), this::updateInBackground))
                 .thenAccept(_ -> {});
     }
 
@@ -87,7 +88,10 @@ public final class KeyIndex {
             return CompletableFuture.completedFuture(null);
         }
         return passes.requestRun(streamId).exceptionally(failure -> {
-            LOGGER.warn("The key index of streamId={} was not updated: {}", streamId, Completions.unwrapFailure(failure).toString());
+            LOGGER.warn(
+                    "The key index of streamId={} was not updated: {}",
+                    streamId,
+                    Completions.unwrapFailure(failure).toString());
             return null;
         });
     }
@@ -109,18 +113,18 @@ public final class KeyIndex {
         if (getVersion(streamId).equals(indexedVersions.get(streamId))) {
             return CompletableFuture.completedFuture(null);
         }
-            List<Long> version = getVersion(streamId);
-            boolean deleted = context.getState().findLiveStream(streamId) == null;
-            var pass = new KeyIndexPass(context, updater, catalog, readQueue, streamId);
-            runningPasses.put(streamId, pass);
-            return pass.run().whenComplete((_, failure) -> {
-                runningPasses.remove(streamId);
-                if (failure == null && deleted) {
-                    indexedVersions.remove(streamId);
-                } else if (failure == null) {
-                    indexedVersions.put(streamId, version);
-                }
-            });
+        List<Long> version = getVersion(streamId);
+        boolean deleted = context.getState().findLiveStream(streamId) == null;
+        var pass = new KeyIndexPass(context, updater, catalog, readQueue, streamId);
+        runningPasses.put(streamId, pass);
+        return pass.run().whenComplete((_, failure) -> {
+            runningPasses.remove(streamId);
+            if (failure == null && deleted) {
+                indexedVersions.remove(streamId);
+            } else if (failure == null) {
+                indexedVersions.put(streamId, version);
+            }
+        });
     }
 
     /** Returns numbers of which one changes whenever the stream's entries must. */
@@ -130,7 +134,10 @@ public final class KeyIndex {
             return List.of(-1L);
         }
         SegmentMessage.StreamTotals totals = stream.getTotals();
-        return List.of(totals.appendedBytes() - totals.untieredBytes(), stream.getStartMicros(), (long)
-                context.getState().getRetention().getDiscardedSegmentIds(streamId).size());
+        return List.of(
+                totals.appendedBytes() - totals.untieredBytes(), stream.getStartMicros(), (long) context.getState()
+                        .getRetention()
+                        .getDiscardedSegmentIds(streamId)
+                        .size());
     }
 }

@@ -1,38 +1,37 @@
 package io.tierstream.store.catalog;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
-import io.tierstream.protocol.model.Bytes;
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
-import io.tierstream.protocol.model.ErrorCode;
-import java.util.HashMap;
-import io.tierstream.store.index.IndexEntry;
-import io.tierstream.store.index.IndexKey;
-import io.tierstream.store.index.IndexRange;
-import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.chunk.KeyReader;
-import io.tierstream.protocol.message.LatestMessage.LatestEvent;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import io.tierstream.chunk.PageIndex;
-import java.util.function.Predicate;
-import io.tierstream.store.state.Segment;
-import io.tierstream.protocol.model.Slice;
 import io.tierstream.chunk.SliceReader;
-import io.tierstream.store.state.StoredStream;
-import io.tierstream.store.index.Tasks;
+import io.tierstream.protocol.message.LatestMessage.LatestEvent;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
-import java.util.TreeMap;
-
+import io.tierstream.store.index.IndexEntry;
 import io.tierstream.store.index.IndexEntry.KeyIndexState;
 import io.tierstream.store.index.IndexEntry.KeyProgress;
 import io.tierstream.store.index.IndexEntry.LatestKey;
+import io.tierstream.store.index.IndexKey;
+import io.tierstream.store.index.IndexRange;
+import io.tierstream.store.index.Tasks;
+import io.tierstream.store.state.Segment;
+import io.tierstream.store.state.StoredStream;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One update of a stream's {@link KeyIndex}: removes the entries that no longer apply, and reads the keys of the slices that
@@ -75,8 +74,8 @@ final class KeyIndexPass {
         return context.index()
                 .findEntry(state.getKey())
                 .thenCompose(found -> removeOutdatedEntries((KeyIndexState) found.orElse(null)))
-                .thenCompose(_ -> context.index()
-                        .findEntries(IndexRange.ofKeyProgress(streamId), _ -> true, Integer.MAX_VALUE))
+                .thenCompose(_ ->
+                        context.index().findEntries(IndexRange.ofKeyProgress(streamId), _ -> true, Integer.MAX_VALUE))
                 .thenCompose(this::readSegments);
     }
 
@@ -91,7 +90,8 @@ final class KeyIndexPass {
         } else if (stored == null) {
             return commitBatch(); // From now on, every owner continues the index.
         } else if (stored.discardedSegmentCount() != state.discardedSegmentCount()) {
-            // The event that a discarded one had replaced is unknown. The state sorts last, so an interrupted removal repeats.
+            // The event that a discarded one had replaced is unknown. The state sorts last, so an interrupted removal
+            // repeats.
             return removeEntries(IndexRange.ofKeyIndexes(streamId, streamId), _ -> true)
                     .thenCompose(_ -> commitBatch());
         }
@@ -116,7 +116,8 @@ final class KeyIndexPass {
                 .findEntries(new IndexRange(firstKey.get(), range.lastKey()), _ -> true, maxCount)
                 .thenCompose(entries -> {
                     var changes = new IndexChanges();
-                    List<IndexEntry> removed = entries.stream().filter(isOutdated).toList();
+                    List<IndexEntry> removed =
+                            entries.stream().filter(isOutdated).toList();
                     removed.forEach(entry -> changes.removeEntry(entry.getKey()));
                     if (!removed.isEmpty() && state.keyCount() > 0) {
                         state = state.withKeyCount(state.keyCount() - removed.size());
@@ -166,7 +167,10 @@ final class KeyIndexPass {
                         : catalog.findSlices(segment, offset.get(), getStartMicros(), Tasks.MAX_PARALLEL_TASKS)
                                 .thenCompose(found -> {
                                     List<Slice> slices = selectFirstSlices(found);
-                                    offset.set(slices.isEmpty() ? endOffset : slices.getLast().getEndOffset());
+                                    offset.set(
+                                            slices.isEmpty()
+                                                    ? endOffset
+                                                    : slices.getLast().getEndOffset());
                                     return readSlices(segment, slices, offset.get());
                                 })
                                 .thenApply(_ -> true))
@@ -192,7 +196,9 @@ final class KeyIndexPass {
                     "stream='%s' has keyCount=%d in one container, and the index of latest events is limited to %d"
                             .formatted(segment.getStream().name(), state.keyCount(), KeyIndex.MAX_KEY_COUNT));
         }
-        return readQueue.submitTask(() -> Tasks.mapInParallel(slices, slice -> catalog.checkSliceRead(segment, slice, readKeys(segment.getId(), slice))))
+        return readQueue
+                .submitTask(() -> Tasks.mapInParallel(
+                        slices, slice -> catalog.checkSliceRead(segment, slice, readKeys(segment.getId(), slice))))
                 .thenCompose(results -> context.bucket().runOnWorker(() -> {
                     results.forEach(events ->
                             events.forEach(event -> batchEvents.merge(event.key(), event, LatestEvent::selectLater)));
@@ -225,13 +231,16 @@ final class KeyIndexPass {
         return context.bucket()
                 .runOnWorker(() -> {
                     var changes = new IndexChanges();
-                    batchOffsets.forEach((segmentId, offset) -> changes.putEntry(new KeyProgress(streamId, segmentId, offset)));
+                    batchOffsets.forEach(
+                            (segmentId, offset) -> changes.putEntry(new KeyProgress(streamId, segmentId, offset)));
                     for (LatestEvent event : batchEvents.values()) {
                         changes.changeEntry(IndexKey.ofLatestKey(streamId, event.key()), stored -> {
                             keyCount.addAndGet(stored.isEmpty() ? 1 : 0);
                             return Optional.of(LatestKey.of(
                                     streamId,
-                                    stored.map(old -> ((LatestKey) old).toEvent().selectLater(event)).orElse(event)));
+                                    stored.map(old ->
+                                                    ((LatestKey) old).toEvent().selectLater(event))
+                                            .orElse(event)));
                         });
                     }
                     // Changes are applied in key order, in which this one is the last.
@@ -251,12 +260,14 @@ final class KeyIndexPass {
         if (changes.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        return catalog.awaitWritable().thenCompose(_ -> updater.runExclusively(() -> {
-            if (!context.hasJournalSpace()) {
-                throw new TierstreamException(ErrorCode.THROTTLED, "the journal is too full to update the key index");
-            }
-            return updater.commitChanges(changes);
-        }));
+        return catalog.awaitWritable()
+                .thenCompose(_ -> updater.runExclusively(() -> {
+                    if (!context.hasJournalSpace()) {
+                        throw new TierstreamException(
+                                ErrorCode.THROTTLED, "the journal is too full to update the key index");
+                    }
+                    return updater.commitChanges(changes);
+                }));
     }
 
     private long getStartMicros() {
@@ -265,6 +276,9 @@ final class KeyIndexPass {
     }
 
     private int countDiscardedSegments() {
-        return context.getState().getRetention().getDiscardedSegmentIds(streamId).size();
+        return context.getState()
+                .getRetention()
+                .getDiscardedSegmentIds(streamId)
+                .size();
     }
 }

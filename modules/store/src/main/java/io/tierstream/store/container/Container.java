@@ -1,7 +1,5 @@
 package io.tierstream.store.container;
 
-import java.util.concurrent.Executor;
-
 import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Ownership;
@@ -37,6 +35,7 @@ import io.tierstream.store.tiering.TieringTarget;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,15 +1,12 @@
 package io.tierstream.store.container;
 
-import java.util.concurrent.Executor;
-import io.tierstream.protocol.message.LatestMessage;
-import io.tierstream.store.latest.LatestService;
-
 import io.tierstream.protocol.message.FenceMessage;
 import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
 import io.tierstream.protocol.message.GroupMessage.GroupRequest;
 import io.tierstream.protocol.message.GroupMessage.ListGroups;
 import io.tierstream.protocol.message.IcebergMessage;
+import io.tierstream.protocol.message.LatestMessage;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Request;
@@ -58,6 +55,7 @@ import io.tierstream.store.fingerprint.FingerprintService;
 import io.tierstream.store.group.GroupMemory;
 import io.tierstream.store.group.GroupService;
 import io.tierstream.store.index.Tasks;
+import io.tierstream.store.latest.LatestService;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.LogTruncator;
 import io.tierstream.store.read.ReadService;
@@ -77,6 +75,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -222,7 +221,10 @@ final class ContainerServices {
                     errorSender);
         } else if (request.body() instanceof LatestMessage query) {
             Tasks.handleOutcome(
-                    context.loop(), latestService.executeRequest(query), createSender(connection, request), errorSender);
+                    context.loop(),
+                    latestService.executeRequest(query),
+                    createSender(connection, request),
+                    errorSender);
         } else if (request.body() instanceof FingerprintMessage query) {
             Tasks.handleOutcome(context.loop(), fingerprints.executeRequest(query), sender::accept, errorSender);
         } else if (request.body() instanceof IcebergMessage.ContainerRequest query) {

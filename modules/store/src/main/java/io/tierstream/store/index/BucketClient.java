@@ -1,11 +1,10 @@
 package io.tierstream.store.index;
 
-import io.tierstream.protocol.model.Slice;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.rpc.Backoff;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -51,7 +50,8 @@ public final class BucketClient {
 
     /** Like {@link #readRange}, for a slice or a part of one. */
     public <T> CompletableFuture<T> readSlice(Slice slice, BiFunction<Slice, ByteBuf, T> decoder) {
-        return readRange(slice.objectKey(), slice.byteOffset(), slice.byteLength(), bytes -> decoder.apply(slice, bytes));
+        return readRange(
+                slice.objectKey(), slice.byteOffset(), slice.byteLength(), bytes -> decoder.apply(slice, bytes));
     }
 
     public <T> CompletableFuture<T> readObject(String key, Function<ByteBuf, T> decoder) {

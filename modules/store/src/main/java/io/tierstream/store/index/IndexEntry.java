@@ -1,10 +1,9 @@
 package io.tierstream.store.index;
 
 import io.tierstream.protocol.message.LatestMessage.LatestEvent;
-import io.tierstream.protocol.schema.Since;
-
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.schema.Since;
 import io.tierstream.protocol.schema.TypeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -114,7 +113,8 @@ public sealed interface IndexEntry {
     /** The last event of a key among those that the {@link KeyProgress} entries of its stream cover. */
     @TypeId(1380)
     @Since(4)
-    record LatestKey(long streamId, Bytes key, long appendTimeMicros, long segmentId, long offset) implements IndexEntry {
+    record LatestKey(long streamId, Bytes key, long appendTimeMicros, long segmentId, long offset)
+            implements IndexEntry {
         public static LatestKey of(long streamId, LatestEvent event) {
             return new LatestKey(streamId, event.key(), event.appendTimeMicros(), event.segmentId(), event.offset());
         }
@@ -150,7 +150,8 @@ public sealed interface IndexEntry {
      */
     @TypeId(1382)
     @Since(4)
-    record KeyIndexState(long streamId, int keyCount, long startMicros, int discardedSegmentCount) implements IndexEntry {
+    record KeyIndexState(long streamId, int keyCount, long startMicros, int discardedSegmentCount)
+            implements IndexEntry {
         @Override
         public IndexKey getKey() {
             return IndexKey.ofKeyIndexState(streamId);

@@ -1,11 +1,10 @@
 package io.tierstream.store.index;
 
 import io.tierstream.protocol.model.Bytes;
-import org.jspecify.annotations.Nullable;
 import io.tierstream.protocol.schema.Since;
-import java.nio.charset.StandardCharsets;
-
 import io.tierstream.protocol.schema.TypeId;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /** The sort key of an {@link IndexEntry}. The components that its kind does not use are 0 or empty. */
 public record IndexKey(Kind kind, long streamId, long segmentId, long endOffset, String objectKey)
@@ -70,7 +69,11 @@ public record IndexKey(Kind kind, long streamId, long segmentId, long endOffset,
         return key == null
                 ? new IndexKey(Kind.KEY_INDEX, streamId, LATEST_KEYS_ID, 1, "")
                 : new IndexKey(
-                        Kind.KEY_INDEX, streamId, LATEST_KEYS_ID, 0, new String(key.getArray(), StandardCharsets.ISO_8859_1));
+                        Kind.KEY_INDEX,
+                        streamId,
+                        LATEST_KEYS_ID,
+                        0,
+                        new String(key.getArray(), StandardCharsets.ISO_8859_1));
     }
 
     public static IndexKey ofKeyIndexState(long streamId) {

@@ -4,7 +4,8 @@ import io.tierstream.protocol.model.KeyRange;
 
 /** The keys from {@code firstKey} to {@code lastKey}, both included. */
 public record IndexRange(IndexKey firstKey, IndexKey lastKey) {
-    public static final IndexRange ALL = new IndexRange(IndexKey.ofSlice(0, 0, 0), IndexKey.ofKeyIndexState(Long.MAX_VALUE));
+    public static final IndexRange ALL =
+            new IndexRange(IndexKey.ofSlice(0, 0, 0), IndexKey.ofKeyIndexState(Long.MAX_VALUE));
 
     public static IndexRange ofKey(IndexKey key) {
         return new IndexRange(key, key);
@@ -47,7 +48,8 @@ public record IndexRange(IndexKey firstKey, IndexKey lastKey) {
     }
 
     public static IndexRange ofKeyProgress(long streamId) {
-        return new IndexRange(IndexKey.ofKeyProgress(streamId, 0), IndexKey.ofKeyProgress(streamId, Long.MAX_VALUE - 2));
+        return new IndexRange(
+                IndexKey.ofKeyProgress(streamId, 0), IndexKey.ofKeyProgress(streamId, Long.MAX_VALUE - 2));
     }
 
     /** Includes the end of {@code keys}. */

@@ -1,26 +1,25 @@
 package io.tierstream.store.latest;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.tierstream.protocol.model.Bytes;
-import io.tierstream.protocol.event.EventBlock;
+import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.codec.FlatBuffer;
-import java.util.function.IntFunction;
-import java.util.List;
+import io.tierstream.protocol.codec.PackedValue;
+import io.tierstream.protocol.event.EventBlock;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.store.log.LogEntry;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tierstream.protocol.codec.PackedValue;
 import java.util.Set;
 import java.util.TreeSet;
-import io.netty.buffer.Unpooled;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Adds the blocks of log entries to the tables of their streams. One thread uses it at a time. */
 final class EntryScanner {
@@ -45,7 +44,8 @@ final class EntryScanner {
         public Bytes apply(int slot) {
             Bytes dictionary = dictionariesBySlot[slot];
             if (dictionary == null) {
-                dictionary = table.internDictionary(Bytes.wrap(ByteBufUtil.getBytes(LogEntry.sliceDictionary(entry, slot))));
+                dictionary =
+                        table.internDictionary(Bytes.wrap(ByteBufUtil.getBytes(LogEntry.sliceDictionary(entry, slot))));
                 dictionariesBySlot[slot] = dictionary;
             }
             return dictionary;
@@ -75,13 +75,16 @@ final class EntryScanner {
     /** Returns the segments whose blocks it has skipped because they lack {@link #addSegments}. It borrows {@code entries}. */
     List<Long> scanEntries(List<ByteBuf> entries, List<Target> targets, long maxTableBytes) {
         Long2ObjectMap<List<Target>> targetsByStreamId = new Long2ObjectOpenHashMap<>();
-        targets.forEach(target ->
-                targetsByStreamId.computeIfAbsent(target.streamId, (long _) -> new ArrayList<>()).add(target));
+        targets.forEach(target -> targetsByStreamId
+                .computeIfAbsent(target.streamId, (long _) -> new ArrayList<>())
+                .add(target));
         Set<Long> unknownIds = new TreeSet<>();
         for (ByteBuf entry : entries) {
             ByteBuf view = FlatBuffer.borrowView(entry);
             int endIndex = LogEntry.getBlocksEndIndex(view);
-            for (int index = LogEntry.getBlocksIndex(view); index < endIndex; index += EventBlock.getLength(view, index)) {
+            for (int index = LogEntry.getBlocksIndex(view);
+                    index < endIndex;
+                    index += EventBlock.getLength(view, index)) {
                 long segmentId = EventBlock.getSegmentId(view, index);
                 long streamId = streamIdsBySegmentId.get(segmentId);
                 if (streamId == Long.MIN_VALUE) {

@@ -1,25 +1,25 @@
 package io.tierstream.store.latest;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
-import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
-import java.util.HashMap;
-import java.util.function.IntFunction;
-import io.tierstream.protocol.model.KeyRange;
-import io.tierstream.protocol.message.LatestMessage.LatestEvent;
+import io.tierstream.protocol.event.PackedRecords;
 import io.tierstream.protocol.message.LatestMessage;
+import io.tierstream.protocol.message.LatestMessage.LatestEvent;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
-import io.tierstream.protocol.event.PackedRecords;
-import io.tierstream.protocol.codec.PackedValue;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of the latest of the added events for each key of a range. At its size limit it gives up the end of that range, so it

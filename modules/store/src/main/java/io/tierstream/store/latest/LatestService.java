@@ -1,35 +1,35 @@
 package io.tierstream.store.latest;
 
-import java.util.ArrayList;
-import io.tierstream.protocol.model.Bytes;
-import io.tierstream.store.catalog.Catalog;
-import java.util.concurrent.CompletableFuture;
-import io.tierstream.store.log.ContainerContext;
-import io.tierstream.protocol.model.ErrorCode;
-import java.util.concurrent.Executor;
+import io.tierstream.protocol.message.LatestMessage;
 import io.tierstream.protocol.message.LatestMessage.FindLatestEvents;
-import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.message.LatestMessage.LatestEvent;
 import io.tierstream.protocol.message.LatestMessage.LatestEvents;
-import io.tierstream.protocol.message.LatestMessage;
-import io.tierstream.protocol.model.Limits;
-import java.util.LinkedHashSet;
-import java.util.List;
 import io.tierstream.protocol.message.LatestMessage.LoadLatestEvents;
 import io.tierstream.protocol.message.LatestMessage.LoadedEvents;
-import java.util.Map;
 import io.tierstream.protocol.message.Message;
-import org.jspecify.annotations.Nullable;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.Limits;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.store.catalog.Catalog;
+import io.tierstream.store.index.Tasks;
+import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.state.RetentionState;
 import io.tierstream.store.state.Segment;
-import io.tierstream.protocol.model.SegmentInfo;
-import java.util.Set;
 import io.tierstream.store.state.StoredStream;
-import java.util.stream.Stream;
-import io.tierstream.store.index.Tasks;
-import io.tierstream.protocol.model.TierstreamException;
-import java.util.concurrent.TimeUnit;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a container's {@link LatestMessage}s by combining the {@link LogFollower}'s recent events with the {@link KeyIndex}'s
@@ -66,7 +66,8 @@ public final class LatestService {
                     case LoadLatestEvents load -> loadEvents(load).thenApply(LoadedEvents::new);
                     case LatestEvents _, LoadedEvents _ ->
                         throw new TierstreamException(
-                                ErrorCode.INVALID_ARGUMENT, "a container does not serve " + body.getClass().getSimpleName());
+                                ErrorCode.INVALID_ARGUMENT,
+                                "a container does not serve " + body.getClass().getSimpleName());
                 })
                 .thenCombine(confirmed, (result, _) -> result);
     }
@@ -107,8 +108,9 @@ public final class LatestService {
 
     private CompletableFuture<List<SegmentInfo>> findSuccessors(FindLatestEvents request) {
         Set<SegmentInfo> successors = new LinkedHashSet<>();
-        return Tasks.mapInParallel(request.segmentIds(), segmentId -> catalog.loadSegment(segmentId)
-                        .thenAccept(found -> {
+        return Tasks.mapInParallel(
+                        request.segmentIds(),
+                        segmentId -> catalog.loadSegment(segmentId).thenAccept(found -> {
                             checkExistence(segmentId, found.orElse(null));
                             found.filter(segment -> segment.getStream().streamId() == request.streamId())
                                     .ifPresent(segment -> successors.addAll(segment.getSuccessors()));
@@ -126,9 +128,12 @@ public final class LatestService {
         if (found || stream.getSliceTotals().storedBytes() == 0) {
             return CompletableFuture.completedFuture(page);
         }
-        KeyRange keys = page.nextKey() == null ? request.keys() : new KeyRange(request.keys().start(), page.nextKey());
+        KeyRange keys = page.nextKey() == null
+                ? request.keys()
+                : new KeyRange(request.keys().start(), page.nextKey());
         return awaitIndex(request.streamId(), recent.indexUpdater().get())
-                .thenCompose(_ -> catalog.getKeyIndex().findEvents(request.streamId(), keys, LatestMessage.MAX_PAGE_EVENTS + 1))
+                .thenCompose(_ ->
+                        catalog.getKeyIndex().findEvents(request.streamId(), keys, LatestMessage.MAX_PAGE_EVENTS + 1))
                 .thenApply(tiered -> mergeEvents(request, page, tiered));
     }
 
@@ -154,9 +159,13 @@ public final class LatestService {
             return update;
         }
         CompletableFuture<Void> result = update.copy();
-        context.loop().schedule(INDEX_WAIT_NANOS, () -> result.completeExceptionally(new TierstreamException(
-                ErrorCode.UNAVAILABLE,
-                "the index of the tiered keys is being built: " + catalog.getKeyIndex().describeProgress(streamId))));
+        context.loop()
+                .schedule(
+                        INDEX_WAIT_NANOS,
+                        () -> result.completeExceptionally(new TierstreamException(
+                                ErrorCode.UNAVAILABLE,
+                                "the index of the tiered keys is being built: "
+                                        + catalog.getKeyIndex().describeProgress(streamId))));
         return result;
     }
 

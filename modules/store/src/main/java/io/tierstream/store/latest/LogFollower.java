@@ -1,31 +1,30 @@
 package io.tierstream.store.latest;
 
-
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.model.Bytes;
-import io.tierstream.store.catalog.Catalog;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import io.tierstream.store.log.ContainerContext;
-import java.util.Deque;
-import io.tierstream.store.log.EntryLoader;
 import io.tierstream.protocol.model.ErrorCode;
-import java.util.concurrent.Executor;
-import java.util.HashMap;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Timer;
+import io.tierstream.store.catalog.Catalog;
+import io.tierstream.store.index.Tasks;
+import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.log.EntryLoader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.SequencedSet;
-import java.util.function.Supplier;
-import io.tierstream.store.index.Tasks;
-import io.tierstream.protocol.model.TierstreamException;
-import java.util.concurrent.TimeUnit;
-import io.tierstream.protocol.runtime.Timer;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a {@link KeyTable} for each stream with recent lookups, from the entry that was the first untiered one at its creation.
@@ -81,7 +80,8 @@ final class LogFollower {
         final Deque<Query> queries = new ArrayDeque<>();
         final long creationNanos = context.loop().getNanos();
         long queryNanos = creationNanos;
-        long nextIndex = Math.min(context.state().getFirstUntieredIndex(), context.writer().getCommittedIndex());
+        long nextIndex = Math.min(
+                context.state().getFirstUntieredIndex(), context.writer().getCommittedIndex());
         boolean building = true;
         CompletableFuture<Void> indexUpdate;
 
@@ -107,7 +107,8 @@ final class LogFollower {
             return queries.isEmpty()
                     && (context.state().findLiveStream(streamId) == null
                             || nowNanos - queryNanos > IDLE_TIMEOUT_NANOS
-                            || (!range.equals(KeyRange.ALL) && nowNanos - creationNanos > PARTIAL_TABLE_LIFETIME_NANOS));
+                            || (!range.equals(KeyRange.ALL)
+                                    && nowNanos - creationNanos > PARTIAL_TABLE_LIFETIME_NANOS));
         }
     }
 
@@ -123,7 +124,8 @@ final class LogFollower {
         FollowedTable table = selectTable(streamId, keys);
         if (table.queries.size() >= MAX_WAITING_QUERIES) {
             throw new TierstreamException(
-                    ErrorCode.THROTTLED, "%d lookups of streamId=%d are waiting".formatted(MAX_WAITING_QUERIES, streamId));
+                    ErrorCode.THROTTLED,
+                    "%d lookups of streamId=%d are waiting".formatted(MAX_WAITING_QUERIES, streamId));
         }
         var query = new Query(keys, maxBytes, context.writer().getCommittedIndex(), new CompletableFuture<>());
         table.queries.addLast(query);
@@ -161,7 +163,8 @@ final class LogFollower {
         Map<Long, List<FollowedTable>> groups = new TreeMap<>(Comparator.reverseOrder());
         tables.stream()
                 .filter(table -> table.nextIndex < endIndex || !table.queries.isEmpty())
-                .forEach(table -> groups.computeIfAbsent(table.nextIndex, _ -> new ArrayList<>()).add(table));
+                .forEach(table -> groups.computeIfAbsent(table.nextIndex, _ -> new ArrayList<>())
+                        .add(table));
         CompletableFuture<Void> round = CompletableFuture.completedFuture(null);
         for (List<FollowedTable> group : groups.values()) {
             round = round.thenCompose(_ -> runStep(group, endIndex));
@@ -252,7 +255,9 @@ final class LogFollower {
             List<Long> unknownIds = scanner.scanEntries(entries, targets, maxTableBytes);
             if (unknownIds.isEmpty()) {
                 answers.replaceAll(answer -> new Answer(
-                        answer.table, answer.query, answer.table.content.findEvents(answer.query.keys, answer.query.maxBytes)));
+                        answer.table,
+                        answer.query,
+                        answer.table.content.findEvents(answer.query.keys, answer.query.maxBytes)));
             }
             return unknownIds;
         } finally {
@@ -262,10 +267,13 @@ final class LogFollower {
 
     private CompletableFuture<Void> resolveSegments(List<Long> segmentIds) {
         Map<Long, Long> streamIds = new HashMap<>();
-        return Tasks.mapInParallel(segmentIds, segmentId -> catalog.loadSegment(segmentId)
-                        .thenAccept(found -> streamIds.put(
-                                segmentId,
-                                found.map(segment -> segment.getStream().streamId()).orElse(-1L))))
+        return Tasks.mapInParallel(
+                        segmentIds,
+                        segmentId -> catalog.loadSegment(segmentId)
+                                .thenAccept(found -> streamIds.put(
+                                        segmentId,
+                                        found.map(segment -> segment.getStream().streamId())
+                                                .orElse(-1L))))
                 .thenRun(() -> scanner.addSegments(streamIds));
     }
 
@@ -273,8 +281,8 @@ final class LogFollower {
         answer.table.queries.removeFirst();
         answer.table.building = false;
         if (answer.page == null) {
-            answer.query.result.completeExceptionally(
-                    new TierstreamException(ErrorCode.THROTTLED, "the stream's untiered keys exceed the memory for lookups"));
+            answer.query.result.completeExceptionally(new TierstreamException(
+                    ErrorCode.THROTTLED, "the stream's untiered keys exceed the memory for lookups"));
         } else {
             answer.query.result.complete(new Result(answer.page, answer.table::updateIndex));
         }

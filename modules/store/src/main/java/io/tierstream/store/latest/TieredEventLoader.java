@@ -1,27 +1,27 @@
 package io.tierstream.store.latest;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.tierstream.protocol.model.Bytes;
-import io.tierstream.store.catalog.Catalog;
-import java.util.concurrent.CompletableFuture;
-import io.tierstream.store.log.ContainerContext;
 import io.tierstream.chunk.DecodedSlice;
-import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.chunk.SliceReader;
 import io.tierstream.protocol.event.EventRecord;
-import java.util.HashMap;
 import io.tierstream.protocol.message.LatestMessage.LatestEvent;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.store.catalog.Catalog;
+import io.tierstream.store.index.Tasks;
+import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.state.Segment;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.tierstream.store.state.Segment;
 import java.util.SequencedMap;
 import java.util.Set;
-import io.tierstream.protocol.model.Slice;
-import io.tierstream.chunk.SliceReader;
-import io.tierstream.store.index.Tasks;
-import io.tierstream.protocol.model.TierstreamException;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Reads single tiered events by position, and caches them. Confined to the container's loop. */
 final class TieredEventLoader {
@@ -69,7 +69,10 @@ final class TieredEventLoader {
         return Tasks.repeatWhileTrue(() -> planRead(streamId, events.get(plannedCount.getAndIncrement()), reads)
                         .thenApply(_ -> plannedCount.get() < events.size()
                                 && reads.size() < Tasks.MAX_PARALLEL_TASKS
-                                && reads.stream().mapToLong(read -> read.slice.recordBytes()).sum() < MAX_DECODED_BYTES))
+                                && reads.stream()
+                                                .mapToLong(read -> read.slice.recordBytes())
+                                                .sum()
+                                        < MAX_DECODED_BYTES))
                 .thenCompose(_ -> Tasks.mapInParallel(reads, read -> readRecords(streamId, read)))
                 .whenComplete((_, _) -> runningCount--)
                 .thenApply(results -> {
@@ -98,40 +101,44 @@ final class TieredEventLoader {
             }
         }
         return catalog.loadSegment(event.segmentId()).thenCompose(found -> {
-            Segment segment = found.filter(loaded -> loaded.getStream().streamId() == streamId).orElse(null);
+            Segment segment = found.filter(loaded -> loaded.getStream().streamId() == streamId)
+                    .orElse(null);
             if (segment == null) {
                 return CompletableFuture.completedFuture(null);
             } else if (offset < 0 || offset >= segment.getTieredPrefix().endOffset()) {
                 throw new TierstreamException(
-                        ErrorCode.UNAVAILABLE, "offset=%d of segmentId=%d is not tiered".formatted(offset, segment.getId()));
+                        ErrorCode.UNAVAILABLE,
+                        "offset=%d of segmentId=%d is not tiered".formatted(offset, segment.getId()));
             }
-            return catalog.findSlices(segment, offset, segment.getStartMicros(), 1).thenAccept(slices -> slices.stream()
-                    .filter(slice -> slice.firstOffset() <= offset)
-                    .forEach(slice -> reads.add(new SliceRead(segment, slice, new TreeSet<>(Set.of(offset))))));
+            return catalog.findSlices(segment, offset, segment.getStartMicros(), 1)
+                    .thenAccept(slices -> slices.stream()
+                            .filter(slice -> slice.firstOffset() <= offset)
+                            .forEach(slice -> reads.add(new SliceRead(segment, slice, new TreeSet<>(Set.of(offset))))));
         });
     }
 
     private CompletableFuture<Map<Position, Bytes>> readRecords(long streamId, SliceRead read) {
         long segmentId = read.segment.getId();
         long startMicros = read.segment.getStartMicros();
-        return catalog.checkSliceRead(read.segment, read.slice, catalog.getBucket().readSlice(read.slice, (slice, bytes) -> {
-            DecodedSlice decoded = SliceReader.decodeSlice(slice, bytes);
-            Map<Position, Bytes> records = new LinkedHashMap<>();
-            for (long offset : read.offsets) {
-                int index = (int) (offset - slice.firstOffset());
-                Bytes key = decoded.getKey(index);
-                if (decoded.getAppendTimeMicros(index) >= startMicros) {
-                    records.put(
-                            new Position(streamId, segmentId, offset),
-                            Bytes.wrap(EventRecord.encode(
-                                    key == null ? null : key.getArray(),
-                                    decoded.getValue(index),
-                                    decoded.getEventTimeMicros(index),
-                                    decoded.copyHeaders(index))));
-                }
-            }
-            return records;
-        }));
+        return catalog.checkSliceRead(
+                read.segment, read.slice, catalog.getBucket().readSlice(read.slice, (slice, bytes) -> {
+                    DecodedSlice decoded = SliceReader.decodeSlice(slice, bytes);
+                    Map<Position, Bytes> records = new LinkedHashMap<>();
+                    for (long offset : read.offsets) {
+                        int index = (int) (offset - slice.firstOffset());
+                        Bytes key = decoded.getKey(index);
+                        if (decoded.getAppendTimeMicros(index) >= startMicros) {
+                            records.put(
+                                    new Position(streamId, segmentId, offset),
+                                    Bytes.wrap(EventRecord.encode(
+                                            key == null ? null : key.getArray(),
+                                            decoded.getValue(index),
+                                            decoded.getEventTimeMicros(index),
+                                            decoded.copyHeaders(index))));
+                        }
+                    }
+                    return records;
+                }));
     }
 
     private void cacheRecord(Position position, Bytes record) {
@@ -139,7 +146,8 @@ final class TieredEventLoader {
             cachedBytes += CACHE_ENTRY_BYTES + record.getLength();
         }
         while (cachedBytes > context.budget().getMemoryBytes() / CACHE_DIVISOR) {
-            cachedBytes -= CACHE_ENTRY_BYTES + cachedRecords.pollFirstEntry().getValue().getLength();
+            cachedBytes -= CACHE_ENTRY_BYTES
+                    + cachedRecords.pollFirstEntry().getValue().getLength();
         }
     }
 }
