@@ -1,5 +1,7 @@
 package io.tierstream.protocol.netty;
 
+import io.netty.util.internal.CleanableDirectBuffer;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -53,6 +55,50 @@ class BufferAllocatorTest {
 
         withinLimit.release();
         assertThat(pool.getIdleBytes()).isEqualTo(8 * MIB);
+    }
+
+    @Test
+    void neverLeasesABlockOfAnotherSize() {
+        var largePool = new LargeBufferPool(1L << 30);
+        for (int capacity = 0; capacity < 4 * MIB; capacity += capacity / 16 + 1) {
+            CleanableDirectBuffer memory = largePool.leaseMemory(capacity);
+            assertThat(memory.buffer().capacity()).isEqualTo(capacity);
+            memory.clean();
+        }
+        largePool.setMaxTotalBytes(0);
+        assertThat(largePool.getIdleBytes()).isZero();
+    }
+
+    @Test
+    void mapsAReserveOfSmallBlocksWithinTheTotalLimit() {
+        pool.enableReserve(Runnable::run);
+
+        ByteBuf large = allocator.directBuffer(2 * LargeBufferPool.MAX_RESERVED_BLOCK_BYTES);
+        assertThat(pool.getIdleBytes()).isZero();
+
+        ByteBuf first = allocator.directBuffer(MIB);
+        ByteBuf second = allocator.directBuffer(MIB);
+        assertThat(pool.getIdleBytes()).isEqualTo(LargeBufferPool.RESERVE_BLOCK_COUNT * MIB);
+
+        pool.setMaxTotalBytes(large.capacity() + 4 * MIB);
+        ByteBuf third = allocator.directBuffer(MIB);
+        assertThat(pool.getIdleBytes()).isEqualTo(MIB);
+        Stream.of(large, first, second, third).forEach(ByteBuf::release);
+    }
+
+    @Test
+    void givesEachBlockToOneThreadAtATime() {
+        pool.setMaxTotalBytes(MIB);
+
+        IntStream.range(0, 20_000).parallel().forEach(number -> {
+            ByteBuf buffer = allocator.directBuffer((64 << 10) + (number % 7 << 14)).writeInt(number);
+            Thread.yield();
+            assertThat(buffer.readInt()).isEqualTo(number);
+            buffer.release();
+        });
+
+        pool.setMaxTotalBytes(0);
+        assertThat(pool.getIdleBytes()).isZero();
     }
 
     @Test
