@@ -151,7 +151,9 @@ public final class NodeProcess implements AutoCloseable {
     public static void runUntilTerminated(NodeConfig config, CompletableFuture<?> warmUp) {
         AddressSpaceHolder.startProcess();
         TimeSlice.SHORTEST.applyToCollector();
-        NettyRuntime.getLargeBufferPool().enableReserve(Executors.newSingleThreadExecutor(Thread.ofPlatform().name("buffer-reserve").daemon().factory()));
+        NettyRuntime.getLargeBufferPool()
+                .enableReserve(Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().name("buffer-reserve").daemon().factory()));
         TimeSlice.SHORT.applyToCurrentThread();
         NodeProcess node = start(config, NodeProcess::haltOnError);
         node.assembly.setWarmingUp(true);

@@ -135,7 +135,9 @@ public final class LargeBufferPool {
 
     private void requestRefill(SizeClass sizeClass, int blockBytes) {
         Executor executor = reserveExecutor;
-        if (executor != null && needsRefill(sizeClass, blockBytes) && sizeClass.refillPending.compareAndSet(false, true)) {
+        if (executor != null
+                && needsRefill(sizeClass, blockBytes)
+                && sizeClass.refillPending.compareAndSet(false, true)) {
             executor.execute(() -> {
                 sizeClass.refillPending.set(false);
                 while (needsRefill(sizeClass, blockBytes)) {

@@ -1,11 +1,11 @@
 package io.tierstream.protocol.netty;
 
-import io.netty.util.internal.CleanableDirectBuffer;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.util.internal.CleanableDirectBuffer;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -91,7 +91,8 @@ class BufferAllocatorTest {
         pool.setMaxTotalBytes(MIB);
 
         IntStream.range(0, 20_000).parallel().forEach(number -> {
-            ByteBuf buffer = allocator.directBuffer((64 << 10) + (number % 7 << 14)).writeInt(number);
+            ByteBuf buffer =
+                    allocator.directBuffer((64 << 10) + (number % 7 << 14)).writeInt(number);
             Thread.yield();
             assertThat(buffer.readInt()).isEqualTo(number);
             buffer.release();
