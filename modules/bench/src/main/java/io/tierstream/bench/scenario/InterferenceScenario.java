@@ -10,6 +10,7 @@ import io.tierstream.bench.load.RunClock;
 import io.tierstream.protocol.model.StreamConfig;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -94,7 +95,7 @@ public final class InterferenceScenario {
         long startSecond = options.warmup().toSeconds();
         for (DisturbanceKind kind : kinds) {
             clock.sleepUntil(Duration.ofSeconds(startSecond));
-            System.err.printf("%4d s phase %s%n", startSecond, kind.getLabel());
+            System.err.printf("%4d s phase %s at %s%n", startSecond, kind.getLabel(), Instant.now());
             setStoreLatency(kind == DisturbanceKind.LAGGING_READERS ? SLOW_PUT_LATENCY : PUT_LATENCY);
             String description = process.runDisturbance();
             long endSecond = Math.max(
