@@ -1,5 +1,6 @@
 package io.tierstream.client.group;
 
+import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.client.reader.StreamCut;
 import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
 import io.tierstream.protocol.message.GroupMessage.SegmentState;
@@ -41,6 +42,13 @@ record GroupEnd(StreamCut tail, long toMicros) {
         return group.segments().stream()
                 .filter(state -> frontier.isReadable(state.position().segment()))
                 .allMatch(this::isReachedBy);
+    }
+
+    /** Returns whether a member's own segment is before the end, so that it needs no snapshot. */
+    boolean isAheadOf(AssignedSegment segment) {
+        return segment.isReading()
+                && !segment.isEnding()
+                && !tail.isReachedBy(new SegmentPosition(segment.info, segment.polledOffset));
     }
 
     private boolean isReachedBy(SegmentState state) {

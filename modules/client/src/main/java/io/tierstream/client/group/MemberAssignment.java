@@ -213,6 +213,10 @@ final class MemberAssignment implements SegmentReader.Listener {
         }
     }
 
+    boolean hasSegmentBefore(GroupEnd end) {
+        return segments.values().stream().anyMatch(end::isAheadOf);
+    }
+
     boolean hasQueuedEvents() {
         return !queue.isEmpty();
     }

@@ -37,6 +37,7 @@ final class ClientConnection implements ConnectionHandler, StreamResolver {
     private @Nullable ReadCursor readCursor;
 
     private boolean guarded;
+    private boolean awaitingTurn;
     private boolean closed;
     private Runnable readyTask = () -> {};
 
@@ -61,9 +62,7 @@ final class ClientConnection implements ConnectionHandler, StreamResolver {
         services = recoveredServices;
         connection.setReadPaused(false);
         readyTask.run();
-        while (!heldMessages.isEmpty()) {
-            onMessage(connection, heldMessages.removeFirst());
-        }
+        dispatchHeldMessages();
     }
 
     @Override
@@ -93,13 +92,42 @@ final class ClientConnection implements ConnectionHandler, StreamResolver {
 
     @Override
     public void onMessage(Connection source, Message message) {
-        if (services == null) {
+        ContainerServices target = services;
+        if (target == null || awaitingTurn) {
             heldMessages.addLast(message);
             connection.setReadPaused(true);
-            return;
+        } else if (!ContainerServices.isBulkWork(message)) {
+            handleMessage(target, message);
+        } else if (target.getBulkTasks().isIdle()) {
+            target.getBulkTasks().runInTurn(() -> handleMessage(target, message));
+        } else {
+            awaitTurn(target, message);
         }
+    }
+
+    /** A connection has one message in the queue, and is not read meanwhile. Such a message has no payload to release. */
+    private void awaitTurn(ContainerServices target, Message message) {
+        awaitingTurn = true;
+        connection.setReadPaused(true);
+        target.getBulkTasks().addTask(() -> {
+            awaitingTurn = false;
+            if (!closed) {
+                connection.setReadPaused(false);
+                handleMessage(target, message);
+                dispatchHeldMessages();
+            }
+        });
+    }
+
+    private void dispatchHeldMessages() {
+        while (!awaitingTurn && !heldMessages.isEmpty()) {
+            onMessage(connection, heldMessages.removeFirst());
+        }
+    }
+
+    private void handleMessage(ContainerServices target, Message message) {
         try {
-            dispatchMessage(services, message);
+            dispatchMessage(target, message);
         } catch (TierstreamException exception) {
             connection.send(Failure.of(exception));
             close();

@@ -1,5 +1,7 @@
 package io.tierstream.store.container;
 
+import io.tierstream.protocol.message.GroupMessage.MemberMessage;
+import io.tierstream.store.throttle.TimeSlicedQueue;
 import io.tierstream.protocol.message.FenceMessage;
 import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
@@ -88,6 +90,9 @@ final class ContainerServices {
 
     private static final long MIN_FULL_BOUND_INTERVAL_MICROS = 1_000_000;
 
+    /** A request for the tails of more segments takes its turn. */
+    private static final int MAX_PROMPT_SEGMENT_COUNT = 64;
+
     private static final Failure JOURNAL_FULL =
             new Failure(ErrorCode.THROTTLED, "the journal is full until tiering to the object store catches up");
 
@@ -107,6 +112,7 @@ final class ContainerServices {
     private final LogTruncator truncator;
     private final SegmentLifecycle lifecycle;
     private final StreamQueries queries;
+    private final TimeSlicedQueue bulkTasks;
     private final GroupService groupService;
     private final RetentionService retention;
     private final RestoreService restore;
@@ -144,7 +150,8 @@ final class ContainerServices {
         this.truncator = new LogTruncator(context, catalog.getBucket());
         this.lifecycle = new SegmentLifecycle(context, appendService, readService);
         this.queries = new StreamQueries(context.state());
-        this.groupService = new GroupService(context, groupMemory);
+        this.bulkTasks = new TimeSlicedQueue(context.loop());
+        this.groupService = new GroupService(context, groupMemory, bulkTasks);
         this.retention = new RetentionService(context, groupService, readService, target, catalog);
         this.restore = new RestoreService(
                 context, catalog, lifecycle::recreateSegments, groupService, retention, target, clusterId);
@@ -172,6 +179,21 @@ final class ContainerServices {
         throttle.updateBacklogHeap();
         throttleMonitor.updateProblem(throttle.isPacing(), throttle.describeBacklogExcess());
         truncator.checkpointAfterShrinking(); // An excess reservation throttles too, and no commit may follow.
+    }
+
+    /** Returns the queue of the work that {@link #isBulkWork} selects. */
+    TimeSlicedQueue getBulkTasks() {
+        return bulkTasks;
+    }
+
+    /** Returns whether a message, or its result, can take time for each of thousands of segments, for which no append should wait. */
+    static boolean isBulkWork(Message message) {
+        return switch (message) {
+            case Request request -> isBulkWork(request.body());
+            case GroupRequest _, MemberMessage _ -> true;
+            case GetSegmentTails _, GetTailsAfterTime _ -> getSegmentIds(message).size() > MAX_PROMPT_SEGMENT_COUNT;
+            default -> false;
+        };
     }
 
     GroupService getGroupService() {
@@ -279,11 +301,12 @@ final class ContainerServices {
         for (long segmentId : getSegmentIds(request.body())) {
             Stream.ofNullable(context.state().findSegment(segmentId)).forEach(segments::add);
         }
-        return AuditLog.wrapReply(
+        Consumer<Message> sender = AuditLog.wrapReply(
                 connection,
                 request.body(),
                 result -> context.state()
                         .runWithSegments(segments, () -> connection.send(new Response(request.requestId(), result))));
+        return isBulkWork(request) ? result -> bulkTasks.runInTurn(() -> sender.accept(result)) : sender;
     }
 
     /** Returns the segments that a request must find even if they have left memory. */

@@ -1,5 +1,6 @@
 package io.tierstream.store.group;
 
+import io.tierstream.store.throttle.TimeSlicedQueue;
 import io.tierstream.protocol.message.GroupMessage.AttachMember;
 import io.tierstream.protocol.message.GroupMessage.CreateGroup;
 import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
@@ -62,12 +63,14 @@ public final class GroupService {
     private final Map<GroupKey, GroupCoordinator> coordinators = new LinkedHashMap<>();
     private final Map<Connection, Attachment> attachments = new HashMap<>();
     private final GroupMemory memory;
+    private final TimeSlicedQueue bulkTasks;
     private @Nullable Timer tickTimer;
     private long countedHeapBytes;
 
     private record Attachment(GroupCoordinator coordinator, long memberId) {}
 
-    public GroupService(ContainerContext context, GroupMemory memory) {
+    public GroupService(ContainerContext context, GroupMemory memory, TimeSlicedQueue bulkTasks) {
+        this.bulkTasks = bulkTasks;
         this.memory = memory;
         this.context = context;
         this.log = new GroupLog(context);
@@ -363,14 +366,30 @@ public final class GroupService {
         return coordinator;
     }
 
+    /** The ticks wait in the same queue as the members' heartbeats, so a long queue expires no session. */
+    private void startTick() {
+        for (GroupKey key : List.copyOf(coordinators.keySet())) {
+            bulkTasks.runInTurn(() -> runTick(key));
+        }
+        bulkTasks.runInTurn(() -> {
+            tickTimer = null;
+            scheduleTick();
+        });
+    }
+
+    private void runTick(GroupKey key) {
+        GroupCoordinator coordinator = coordinators.get(key);
+        if (coordinator != null) {
+            coordinator.handleTick();
+            if (!coordinator.hasMembers()) {
+                coordinators.remove(key);
+            }
+        }
+    }
+
     private void scheduleTick() {
         if (tickTimer == null && !coordinators.isEmpty()) {
-            tickTimer = context.loop().schedule(TimeUnit.MILLISECONDS.toNanos(GroupCoordinator.TICK_MILLIS), () -> {
-                tickTimer = null;
-                coordinators.values().forEach(GroupCoordinator::handleTick);
-                coordinators.values().removeIf(coordinator -> !coordinator.hasMembers());
-                scheduleTick();
-            });
+            tickTimer = context.loop().schedule(TimeUnit.MILLISECONDS.toNanos(GroupCoordinator.TICK_MILLIS), this::startTick);
         }
     }
 }

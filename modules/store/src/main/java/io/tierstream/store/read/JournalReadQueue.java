@@ -1,5 +1,6 @@
 package io.tierstream.store.read;
 
+import io.tierstream.store.throttle.TimeSlicedQueue;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.store.log.ContainerContext;
@@ -26,7 +27,7 @@ final class JournalReadQueue {
 
     private final ContainerContext context;
     private final EntryLoader loader;
-    private final CatchUpQueue catchUps;
+    private final TimeSlicedQueue catchUps;
     private final Deque<Read> reads = new ArrayDeque<>();
 
     /** The retained results that wait in {@link #catchUps}, whose tasks do not run after the container has closed. */
@@ -38,7 +39,7 @@ final class JournalReadQueue {
 
     private record Read(long firstIndex, Consumer<List<ByteBuf>> consumer) {}
 
-    JournalReadQueue(ContainerContext context, CatchUpQueue catchUps) {
+    JournalReadQueue(ContainerContext context, TimeSlicedQueue catchUps) {
         this.catchUps = catchUps;
         this.context = context;
         this.loader = new EntryLoader(context.log());

@@ -1,5 +1,6 @@
 package io.tierstream.store.read;
 
+import io.tierstream.store.throttle.TimeSlicedQueue;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.FlatBuffer;
 import io.tierstream.protocol.event.EventBlock;
@@ -55,7 +56,7 @@ public final class ReadCursor {
     private final ContainerContext context;
     private final Catalog catalog;
     private final JournalReadQueue journalReads;
-    private final CatchUpQueue catchUps;
+    private final TimeSlicedQueue catchUps;
     private final ReaderMemory memory;
     private final SubscriptionLimit subscriptionLimit;
     private final Connection connection;
@@ -91,7 +92,7 @@ public final class ReadCursor {
             ContainerContext context,
             Catalog catalog,
             JournalReadQueue journalReads,
-            CatchUpQueue catchUps,
+            TimeSlicedQueue catchUps,
             ReaderMemory memory,
             SubscriptionLimit subscriptionLimit,
             DictionarySender.Registry dictionaries,
@@ -165,7 +166,7 @@ public final class ReadCursor {
         sendAvailable(false);
     }
 
-    /** {@code inTurn} is true in a task of the {@link CatchUpQueue}. */
+    /** {@code inTurn} is true in a task of the {@link TimeSlicedQueue}. */
     private void sendAvailable(boolean inTurn) {
         sendEntries(inTurn);
         output.flushBlocks();

@@ -1,5 +1,6 @@
 package io.tierstream.store.read;
 
+import io.tierstream.store.throttle.TimeSlicedQueue;
 import io.tierstream.protocol.runtime.BatchPolicy;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.Timer;
@@ -14,7 +15,7 @@ public final class ReadService {
     private final ContainerContext context;
     private final Catalog catalog;
     private final JournalReadQueue journalReads;
-    private final CatchUpQueue catchUps;
+    private final TimeSlicedQueue catchUps;
     private final ReaderMemory memory;
     private final SubscriptionLimit subscriptionLimit;
     private final Set<ReadCursor> cursors = new LinkedHashSet<>();
@@ -27,7 +28,7 @@ public final class ReadService {
         this.subscriptionLimit = subscriptionLimit;
         this.catalog = catalog;
         this.context = context;
-        this.catchUps = new CatchUpQueue(context.loop());
+        this.catchUps = new TimeSlicedQueue(context.loop());
         this.journalReads = new JournalReadQueue(context, catchUps);
         this.memory = new ReaderMemory(context.budget());
         this.lastPushNanos = context.loop().getNanos();

@@ -1,4 +1,4 @@
-package io.tierstream.store.read;
+package io.tierstream.store.throttle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,12 +10,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class CatchUpQueueTest {
+class TimeSlicedQueueTest {
     @Test
     void runsTasksInOrderAndYieldsTheLoopBetweenSlices() {
         var world = new SimulatedWorld(1);
         EventLoop loop = world.startProcess("node").createEventLoop();
-        var queue = new CatchUpQueue(loop);
+        var queue = new TimeSlicedQueue(loop);
         List<Integer> indexes = new ArrayList<>();
         List<Integer> countsAtOtherTask = new ArrayList<>();
 
