@@ -1,11 +1,11 @@
 package io.tierstream.client.group;
 
-import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.client.reader.StreamCut;
 import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
 import io.tierstream.protocol.message.GroupMessage.SegmentState;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentFrontier;
+import io.tierstream.protocol.model.SegmentPosition;
 import java.util.concurrent.TimeUnit;
 
 /**

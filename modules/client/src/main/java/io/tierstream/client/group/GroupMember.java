@@ -366,7 +366,12 @@ public final class GroupMember {
     /** The end depends on the whole group: the segments of a dead member, for example, come here after its expiry. */
     private void checkEnd() {
         GroupEnd groupEnd = end;
-        if (groupEnd == null || ended || checkingEnd || failure != null || loop.getNanos() - nextEndCheckNanos < 0 || assignment.hasSegmentBefore(groupEnd)) {
+        if (groupEnd == null
+                || ended
+                || checkingEnd
+                || failure != null
+                || loop.getNanos() - nextEndCheckNanos < 0
+                || assignment.hasSegmentBefore(groupEnd)) {
             return;
         }
         checkingEnd = true;

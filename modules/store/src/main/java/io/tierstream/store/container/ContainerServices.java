@@ -1,12 +1,11 @@
 package io.tierstream.store.container;
 
-import io.tierstream.protocol.message.GroupMessage.MemberMessage;
-import io.tierstream.store.throttle.TimeSlicedQueue;
 import io.tierstream.protocol.message.FenceMessage;
 import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
 import io.tierstream.protocol.message.GroupMessage.GroupRequest;
 import io.tierstream.protocol.message.GroupMessage.ListGroups;
+import io.tierstream.protocol.message.GroupMessage.MemberMessage;
 import io.tierstream.protocol.message.IcebergMessage;
 import io.tierstream.protocol.message.LatestMessage;
 import io.tierstream.protocol.message.Message;
@@ -71,6 +70,7 @@ import io.tierstream.store.table.TableService;
 import io.tierstream.store.throttle.AppendThrottle;
 import io.tierstream.store.throttle.BacklogMemory;
 import io.tierstream.store.throttle.SteadyRates;
+import io.tierstream.store.throttle.TimeSlicedQueue;
 import io.tierstream.store.tiering.Tierer;
 import io.tierstream.store.tiering.TieringTarget;
 import java.util.ArrayList;
@@ -191,7 +191,8 @@ final class ContainerServices {
         return switch (message) {
             case Request request -> isBulkWork(request.body());
             case GroupRequest _, MemberMessage _ -> true;
-            case GetSegmentTails _, GetTailsAfterTime _ -> getSegmentIds(message).size() > MAX_PROMPT_SEGMENT_COUNT;
+            case GetSegmentTails _, GetTailsAfterTime _ ->
+                getSegmentIds(message).size() > MAX_PROMPT_SEGMENT_COUNT;
             default -> false;
         };
     }

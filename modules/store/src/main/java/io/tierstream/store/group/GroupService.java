@@ -1,6 +1,5 @@
 package io.tierstream.store.group;
 
-import io.tierstream.store.throttle.TimeSlicedQueue;
 import io.tierstream.protocol.message.GroupMessage.AttachMember;
 import io.tierstream.protocol.message.GroupMessage.CreateGroup;
 import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
@@ -41,6 +40,7 @@ import io.tierstream.store.state.GroupRecord.GroupStarted;
 import io.tierstream.store.state.GroupSize;
 import io.tierstream.store.state.GroupState;
 import io.tierstream.store.state.RetentionState;
+import io.tierstream.store.throttle.TimeSlicedQueue;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -389,7 +389,8 @@ public final class GroupService {
 
     private void scheduleTick() {
         if (tickTimer == null && !coordinators.isEmpty()) {
-            tickTimer = context.loop().schedule(TimeUnit.MILLISECONDS.toNanos(GroupCoordinator.TICK_MILLIS), this::startTick);
+            tickTimer = context.loop()
+                    .schedule(TimeUnit.MILLISECONDS.toNanos(GroupCoordinator.TICK_MILLIS), this::startTick);
         }
     }
 }

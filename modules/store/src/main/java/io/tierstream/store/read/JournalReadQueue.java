@@ -1,10 +1,10 @@
 package io.tierstream.store.read;
 
-import io.tierstream.store.throttle.TimeSlicedQueue;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.EntryLoader;
+import io.tierstream.store.throttle.TimeSlicedQueue;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;

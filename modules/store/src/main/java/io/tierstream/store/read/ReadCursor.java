@@ -1,6 +1,5 @@
 package io.tierstream.store.read;
 
-import io.tierstream.store.throttle.TimeSlicedQueue;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.FlatBuffer;
 import io.tierstream.protocol.event.EventBlock;
@@ -20,6 +19,7 @@ import io.tierstream.store.index.Tasks;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.LogEntry;
 import io.tierstream.store.state.Segment;
+import io.tierstream.store.throttle.TimeSlicedQueue;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

@@ -1,11 +1,11 @@
 package io.tierstream.store.read;
 
-import io.tierstream.store.throttle.TimeSlicedQueue;
 import io.tierstream.protocol.runtime.BatchPolicy;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.Timer;
 import io.tierstream.store.catalog.Catalog;
 import io.tierstream.store.log.ContainerContext;
+import io.tierstream.store.throttle.TimeSlicedQueue;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
