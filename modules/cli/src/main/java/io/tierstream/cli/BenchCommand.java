@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
             BenchCombineCommand.class,
             BenchInterferenceCommand.class,
             BenchKafkaBrokerCommand.class,
+            BenchLatestCommand.class,
             BenchRushCommand.class,
             BenchScaleOutCommand.class,
             BenchEpochsCommand.class,
