@@ -1,5 +1,7 @@
 package io.tierstream.cli;
 
+import io.tierstream.protocol.model.PrefixTopic;
+
 import io.tierstream.client.GroupStart;
 import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.ErrorCode;
@@ -32,6 +34,14 @@ final class Converters {
         @Override
         public DeclaredColumn convert(String text) {
             return convertText(text, DeclaredColumn::parseDeclaration);
+        }
+    }
+
+    /** Converts a declaration such as {@code fleet.eu=eu/}. */
+    static final class TopicDeclaration implements ITypeConverter<PrefixTopic> {
+        @Override
+        public PrefixTopic convert(String text) {
+            return convertText(text, PrefixTopic::parseDeclaration);
         }
     }
 

@@ -116,9 +116,9 @@ final class StreamCommand {
             @Mixin ConnectionOptions connection) {
         StreamUpdate update = settings.createUpdate();
         TopicOptions topic = settings.createTopicOptions();
-        if (update.equals(new StreamUpdate(null, null, null)) && !topic.hasPartitions()) {
+        if (update.equals(new StreamUpdate(null, null, null)) && topic.equals(TopicOptions.DEFAULT)) {
             throw Converters.createUsageError(
-                    "pass at least one of --segment-target, --retention, --retention-size, --priority, --quota, --column, --storage, --topic-boundary and --topic-partitions");
+                    "pass at least one of --segment-target, --retention, --retention-size, --priority, --quota, --column, --storage, --topic-boundary, --topic-partitions and --prefix-topic");
         }
         Layout layout = connection.callAdmin(admin -> admin.updateStream(name, update, topic));
         StreamReport.printListText(List.of(layout.stream()));

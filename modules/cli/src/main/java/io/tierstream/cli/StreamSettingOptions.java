@@ -1,5 +1,7 @@
 package io.tierstream.cli;
 
+import io.tierstream.protocol.model.PrefixTopic;
+
 import static java.util.Objects.requireNonNullElse;
 
 import io.tierstream.client.StreamUpdate;
@@ -90,13 +92,20 @@ final class StreamSettingOptions {
     @Nullable
     Integer topicPartitionCount;
 
+    @Option(
+            names = "--prefix-topic",
+            paramLabel = "NAME.SUFFIX=PREFIX",
+            converter = Converters.TopicDeclaration.class,
+            description = "Add a read-only Kafka topic with the keys of an ordered stream that start with PREFIX. Repeatable.")
+    List<PrefixTopic> prefixTopics = new ArrayList<>();
+
     TopicOptions createTopicOptions() {
         if (topicPartitionCount != null
                 && (topicPartitionCount < 1 || topicPartitionCount > Topic.MAX_PARTITION_COUNT)) {
             throw Converters.createUsageError("--topic-partitions=%d is outside the range [1, %d]"
                     .formatted(topicPartitionCount, Topic.MAX_PARTITION_COUNT));
         }
-        return new TopicOptions(topicBoundaries, requireNonNullElse(topicPartitionCount, 0), List.of());
+        return new TopicOptions(topicBoundaries, requireNonNullElse(topicPartitionCount, 0), List.of(), prefixTopics);
     }
 
     StreamUpdate createUpdate() {

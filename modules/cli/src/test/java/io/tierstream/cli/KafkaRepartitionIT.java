@@ -1,5 +1,10 @@
 package io.tierstream.cli;
 
+import org.apache.kafka.common.errors.InvalidTopicException;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -62,6 +67,38 @@ class KafkaRepartitionIT {
                     .as("the offset of the acknowledged event")
                     .isNotNull();
         }
+    }
+
+    @Test
+    void groupReadsOneRegionAsATopic() throws Exception {
+        CLUSTER.getCommands().runCommand("stream create fleet --topic-boundary eu/ --topic-boundary eu/5 --topic-boundary us/");
+        for (String key : List.of("ap/1", "eu/1", "eu/7", "in/1", "us/1")) {
+            appendEvent("fleet", key, EVENT_TIME);
+        }
+        CLUSTER.getCommands().runCommand("stream update fleet --prefix-topic fleet.eu=eu/");
+        Map<String, Object> settings = Map.of("group.id", "europe", "auto.offset.reset", "earliest");
+        try (var consumer = kafka.createConsumer(settings)) {
+            consumer.subscribe(Pattern.compile("fleet\\..*"));
+            assertThat(KafkaClients.pollRecords(consumer, 2))
+                    .map(record -> record.topic() + ":" + record.partition() + ":" + record.key())
+                    .containsExactlyInAnyOrder("fleet.eu:0:eu/1", "fleet.eu:1:eu/7");
+            consumer.commitSync();
+        }
+        appendEvent("fleet", "eu/2", EVENT_TIME);
+        assertThat(CLUSTER.getCommands().runCommand("group describe fleet.eu europe").getLines())
+                .anyMatch(line -> line.matches(" *0 +1 +2 +1 *"));
+        try (var consumer = kafka.createConsumer(settings)) {
+            consumer.subscribe(List.of("fleet.eu"));
+            assertThat(KafkaClients.pollRecords(consumer, 1)).map(record -> record.key()).containsExactly("eu/2");
+        }
+        try (var producer = kafka.createProducer(Map.of());
+                var admin = kafka.createAdmin()) {
+            assertThatThrownBy(() -> producer.send(new ProducerRecord<>("fleet.eu", "eu/3", "")).get())
+                    .hasCauseInstanceOf(InvalidTopicException.class);
+            assertThatThrownBy(() -> admin.deleteTopics(List.of("fleet.eu")).all().get())
+                    .hasCauseInstanceOf(UnknownTopicOrPartitionException.class);
+        }
+        assertThat(KafkaClients.readStream(CLUSTER.getClient(), "fleet")).hasSize(6);
     }
 
     /** Returns the keys that a group gets until it has reached the end. It committed before the events and the change. */

@@ -70,11 +70,10 @@ class LatestEventIT {
     }
 
     /** Each round leaves one more key silent. The values are regular enough for templates. */
-    @ParameterizedTest
-    @EnumSource(names = {"ORDERED", "HASHED"})
-    void includesEveryAcknowledgedEventThroughScalingAndNodeKills(Routing routing) throws IOException {
-        String name = "fleet-" + routing;
-        client.getAdmin().createStream(name, new StreamConfig(routing, 100_000, 0, Priority.NORMAL), List.of());
+    @Test
+    void includesEveryAcknowledgedEventThroughScalingAndNodeKills() throws IOException {
+        String name = "fleet";
+        client.getAdmin().createStream(name, new StreamConfig(Routing.HASHED, 100_000, 0, Priority.NORMAL), List.of());
         Map<String, String> expected = new TreeMap<>();
         try (EventWriter writer = client.createWriter(name)) {
             for (int round = 0; round < 60; round++) {

@@ -1,5 +1,7 @@
 package io.tierstream.http;
 
+import io.tierstream.protocol.model.PrefixTopic;
+
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.buffer.ByteBuf;
@@ -43,6 +45,7 @@ final class AdminHandler implements RequestHandler {
             "priority",
             "columns",
             "storage",
+            "prefix_topics",
             "topic_boundaries",
             "topic_partition_count");
     private static final List<String> CREATE_FIELDS = Stream.concat(
@@ -202,7 +205,7 @@ final class AdminHandler implements RequestHandler {
     private static TopicOptions parseTopic(JsonBody json) {
         long partitionCount =
                 requireNonNullElse(json.findInteger("topic_partition_count", 1, Topic.MAX_PARTITION_COUNT), 0L);
-        return new TopicOptions(json.getKeys("topic_boundaries"), (int) partitionCount, List.of());
+        return new TopicOptions(json.getKeys("topic_boundaries"), (int) partitionCount, List.of(), json.getValues("prefix_topics", PrefixTopic::parseDeclaration));
     }
 
     private static StreamConfig parseConfig(JsonBody json) {

@@ -454,6 +454,7 @@ components:
         retention_bytes: {type: integer, minimum: 0, description: 0 means no limit.}
         quota_bytes_per_s: {type: integer, minimum: 0, description: 0 means no limit.}
         priority: {type: string, enum: [high, normal, low]}
+        prefix_topics: {type: array, items: {type: string}, description: "Kafka topics to add, each as STREAM.SUFFIX=KEY_PREFIX."}
     FixedSettings:
       type: object
       properties:

@@ -32,10 +32,16 @@ final class SimulatedConsumer {
 
     private final SimulatedListeners listeners;
     private final int listenerIndex;
+    private final String topic;
     private final int partition;
     private final FetchSession session;
 
     SimulatedConsumer(SimulatedListeners listeners, int listenerIndex, int partition) {
+        this(listeners, listenerIndex, TOPIC, partition);
+    }
+
+    SimulatedConsumer(SimulatedListeners listeners, int listenerIndex, String topic, int partition) {
+        this.topic = topic;
         this.listeners = listeners;
         this.listenerIndex = listenerIndex;
         this.partition = partition;
@@ -51,7 +57,7 @@ final class SimulatedConsumer {
         var request = new FetchRequestData()
                 .setMinBytes(1)
                 .setMaxWaitMs(500)
-                .setTopics(List.of(new FetchTopic().setTopic(TOPIC).setPartitions(List.of(fetched))));
+                .setTopics(List.of(new FetchTopic().setTopic(topic).setPartitions(List.of(fetched))));
         return listeners
                 .awaitResult(listeners.callListener(listenerIndex, _ -> session.fetchRecords(request)))
                 .responses()
@@ -99,7 +105,7 @@ final class SimulatedConsumer {
     long listOffset(long timestamp) {
         var request = new ListOffsetsRequestData()
                 .setTopics(List.of(new ListOffsetsTopic()
-                        .setName(TOPIC)
+                        .setName(topic)
                         .setPartitions(List.of(new ListOffsetsPartition()
                                 .setPartitionIndex(partition)
                                 .setTimestamp(timestamp)))));

@@ -1,5 +1,7 @@
 package io.tierstream.text;
 
+import io.tierstream.protocol.model.PrefixTopic;
+
 import io.tierstream.client.GroupDescription;
 import io.tierstream.client.KafkaGroupDescription;
 import io.tierstream.client.StreamDescription;
@@ -37,6 +39,7 @@ public final class JsonReports {
                     description.stream().getTopic().boundaries().stream()
                             .map(Bytes::toString)
                             .toList());
+            fields.put("prefix_topics", description.stream().getTopic().prefixTopics().stream().map(PrefixTopic::formatDeclaration).toList());
         }
         fields.put("topic_partition_count", description.stream().countPartitions());
         fields.put("epoch", description.epoch());

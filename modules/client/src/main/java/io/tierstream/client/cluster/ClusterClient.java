@@ -1,5 +1,9 @@
 package io.tierstream.client.cluster;
 
+import io.tierstream.protocol.runtime.Completions;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.PrefixTopic;
+
 import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetView;
@@ -36,6 +40,8 @@ public final class ClusterClient {
     private final ContainerClient containerClient;
     private final ContainerClient icebergClient;
     private final BooleanSupplier callerLeft;
+    private final boolean findsPrefixTopics;
+
     /** The client that created this one and counts its pending requests, or null. */
     private final @Nullable ClusterClient parent;
 
@@ -48,6 +54,7 @@ public final class ClusterClient {
         this.loop = loop;
         this.requestTimeoutNanos = requestTimeout.toNanos();
         this.callerLeft = () -> false;
+        this.findsPrefixTopics = false;
         this.parent = null;
         this.viewTracker = new ViewTracker(loop, endpoints);
         this.controllerClient = new ControllerClient(loop, endpoints, viewTracker.getRouteSelector());
@@ -61,7 +68,8 @@ public final class ClusterClient {
         });
     }
 
-    private ClusterClient(ClusterClient parent, BooleanSupplier callerLeft) {
+    private ClusterClient(ClusterClient parent, BooleanSupplier callerLeft, boolean findsPrefixTopics) {
+        this.findsPrefixTopics = findsPrefixTopics;
         this.loop = parent.loop;
         this.requestTimeoutNanos = parent.requestTimeoutNanos;
         this.callerLeft = callerLeft;
@@ -74,7 +82,12 @@ public final class ClusterClient {
 
     /** Returns a client with the connections of this one, which sends and repeats no request once {@code callerLeft} is true. */
     public ClusterClient createCallScope(BooleanSupplier callerLeft) {
-        return new ClusterClient(this, () -> this.callerLeft.getAsBoolean() || callerLeft.getAsBoolean());
+        return new ClusterClient(this, () -> this.callerLeft.getAsBoolean() || callerLeft.getAsBoolean(), findsPrefixTopics);
+    }
+
+    /** Returns a client with the connections of this one, whose lookups of layouts also accept the name of a {@link PrefixTopic}. */
+    public ClusterClient createTopicScope() {
+        return new ClusterClient(this, callerLeft, true);
     }
 
     public EventLoop getLoop() {
@@ -113,7 +126,7 @@ public final class ClusterClient {
 
     /** Returns the latest segments of a stream, or with {@code initial} those at its start. It needs a quorum. */
     public CompletableFuture<Layout> fetchCurrentLayout(String streamName, boolean initial) {
-        return callController(new GetCurrentLayout(streamName, initial), Layout.class);
+        return resolveTopic(streamName, initial, callController(new GetCurrentLayout(streamName, initial), Layout.class));
     }
 
     /** Returns a possibly stale layout of {@code stream}. It fails with {@code STREAM_NOT_FOUND} only if a quorum agrees. */
@@ -127,7 +140,34 @@ public final class ClusterClient {
 
     /** Needs no quorum, so the result can have an earlier start, or belong to a deleted stream of that name. */
     public CompletableFuture<Layout> fetchLayout(String streamName, boolean initial) {
-        return callController(new GetLayout(streamName, initial), Layout.class);
+        return resolveTopic(streamName, initial, callController(new GetLayout(streamName, initial), Layout.class));
+    }
+
+    /** Like the absence of a stream, that of a prefix topic is a quorum's answer. */
+    private CompletableFuture<Layout> resolveTopic(String name, boolean initial, CompletableFuture<Layout> streamLayout) {
+        String streamName = findsPrefixTopics ? PrefixTopic.findStreamName(name) : null;
+        if (streamName == null) {
+            return streamLayout;
+        }
+        return streamLayout.exceptionallyCompose(failure -> !Completions.hasCode(failure, ErrorCode.STREAM_NOT_FOUND)
+                ? streamLayout
+                : callController(new GetCurrentLayout(streamName, initial), Layout.class).handle((layout, error) -> {
+                    if (error != null && Failures.unwrapError(error).isRetryable()) {
+                        throw Failures.unwrapError(error);
+                    }
+                    PrefixTopic topic = error == null ? layout.stream().getTopic().findPrefixTopic(name) : null;
+                    if (topic == null) {
+                        throw Failures.unwrapError(failure);
+                    }
+                    return new Layout(
+                            layout.stream().asPrefixTopic(topic),
+                            layout.epoch(),
+                            layout.segments(),
+                            layout.containerIds(),
+                            layout.homeContainerId(),
+                            layout.startTimeMicros(),
+                            layout.expiryTimeMicros());
+                }));
     }
 
     public <T extends Message> CompletableFuture<T> callController(Message request, Class<T> resultType) {

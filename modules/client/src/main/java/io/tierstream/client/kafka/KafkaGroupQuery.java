@@ -49,8 +49,8 @@ public final class KafkaGroupQuery {
      * @param memoryMeter receives the bytes that each step needs besides those for the partitions, and can fail the query by throwing
      */
     public KafkaGroupQuery(ClusterClient cluster, Executor workers, long searchTimeoutNanos, LongConsumer memoryMeter) {
-        this.cluster = cluster;
-        this.partitions = new PartitionClient(cluster, new LayoutCache(cluster));
+        this.cluster = cluster.createTopicScope();
+        this.partitions = new PartitionClient(this.cluster, new LayoutCache(this.cluster));
         this.searchOptions =
                 new TimeOffsetReader.Options(workers, cluster.getLoop().getNanos() + searchTimeoutNanos, memoryMeter);
         this.memoryMeter = memoryMeter;

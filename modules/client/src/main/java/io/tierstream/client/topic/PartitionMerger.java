@@ -1,5 +1,7 @@
 package io.tierstream.client.topic;
 
+import java.util.Objects;
+
 import static java.util.Objects.requireNonNull;
 
 import io.tierstream.client.Event;
@@ -46,6 +48,7 @@ public final class PartitionMerger implements SegmentFeed.Sink {
     private final SegmentFeed feed;
     private final PartitionListener listener;
     private final KeyRange range;
+    private final KeyRange deliveredRange;
     private final long startOffset;
     private final Map<Long, Source> sourcesById = new LinkedHashMap<>();
 
@@ -68,7 +71,7 @@ public final class PartitionMerger implements SegmentFeed.Sink {
     /** A segment that is being read. */
     private static final class Source {
         final SegmentInfo segment;
-        final boolean spansPartitions;
+        final boolean hasOtherKeys;
         final Deque<Event> events = new ArrayDeque<>();
         long keyMicros = Long.MIN_VALUE;
         long byteCount;
@@ -89,9 +92,9 @@ public final class PartitionMerger implements SegmentFeed.Sink {
         @Nullable
         List<SegmentInfo> successors;
 
-        Source(SegmentInfo segment, boolean spansPartitions, long offset) {
+        Source(SegmentInfo segment, boolean hasOtherKeys, long offset) {
             this.segment = segment;
-            this.spansPartitions = spansPartitions;
+            this.hasOtherKeys = hasOtherKeys;
             this.receivedOffset = offset;
         }
 
@@ -114,6 +117,7 @@ public final class PartitionMerger implements SegmentFeed.Sink {
         this.turn = new MergeTurn(loop, client.getMergeBudget(), this::scheduleMerge);
         this.listener = listener;
         this.range = partition.getRange();
+        this.deliveredRange = Objects.requireNonNull(range.intersect(partition.getStream().getTopicKeys()));
         this.startOffset = startOffset;
         this.numbering = cut.numbering();
         this.frontier = startSegments(cut);
@@ -194,7 +198,7 @@ public final class PartitionMerger implements SegmentFeed.Sink {
     }
 
     private void addSource(SegmentInfo segment, long offset) {
-        var source = new Source(segment, !range.encloses(segment.range()), offset);
+        var source = new Source(segment, !deliveredRange.encloses(segment.range()), offset);
         sourcesById.put(segment.segmentId(), source);
         sourcesByKey.add(source);
 
@@ -272,7 +276,7 @@ public final class PartitionMerger implements SegmentFeed.Sink {
         Event event = source.events.remove();
         source.byteCount -= estimateBytes(event);
         long offset = nextOffset++;
-        if (offset < startOffset || (source.spansPartitions && !containsKey(event.key()))) {
+        if (offset < startOffset || (source.hasOtherKeys && !containsKey(event.key()))) {
             return false;
         }
         listener.onEvent(offset, event);
@@ -280,7 +284,7 @@ public final class PartitionMerger implements SegmentFeed.Sink {
     }
 
     private boolean containsKey(byte @Nullable [] key) {
-        return range.contains(
+        return deliveredRange.contains(
                 partition.getStream().config().routing().getRoutingBytes(key == null ? new byte[0] : key));
     }
 
@@ -439,7 +443,7 @@ public final class PartitionMerger implements SegmentFeed.Sink {
             client.getRecentCuts()
                     .addCut(
                             partition.getStream().streamId(),
-                            partition.getIndex(),
+                            partition.getStreamIndex(),
                             new RankCut(numbering, nextOffset, positions));
         }
     }

@@ -32,6 +32,10 @@ public final class RangePartition {
     private final TopicClient client;
     private final Layout latest;
     private final int index;
+
+    /** Differs from {@link #index} in a prefix topic. */
+    private final int streamIndex;
+
     private final LineageCounter counter;
     private Topic topic;
     private @Nullable CompletableFuture<Layout> start;
@@ -43,7 +47,8 @@ public final class RangePartition {
         this.latest = latest;
         this.index = index;
         this.topic = latest.stream().getTopic();
-        this.counter = new LineageCounter(client, latest.stream(), index);
+        this.streamIndex = index + topic.findPartition(latest.stream().getTopicKeys().start());
+        this.counter = new LineageCounter(client, latest.stream(), streamIndex);
     }
 
     /** Returns another object for the same partition, which has seen no tail. */
@@ -63,8 +68,13 @@ public final class RangePartition {
         return index;
     }
 
+    int getStreamIndex() {
+        return streamIndex;
+    }
+
+    /** Returns the keys whose segments have offsets here. A prefix topic delivers only some of them. */
     public KeyRange getRange() {
-        return topic.getRange(index);
+        return topic.getRange(streamIndex);
     }
 
     /** Returns the offset after as many events as are committed. All earlier offsets exist, but their order may not be final yet. */
@@ -118,7 +128,7 @@ public final class RangePartition {
         if (checkStart || !topic.getLastNumbering().equals(topic.findNumberingOf(offset))) {
             return searchOffset(offset);
         }
-        RankCut recent = client.getRecentCuts().findCut(getStream().streamId(), index, offset);
+        RankCut recent = client.getRecentCuts().findCut(getStream().streamId(), streamIndex, offset);
         if (recent != null) {
             return completedFuture(Optional.of(recent));
         }
@@ -293,7 +303,7 @@ public final class RangePartition {
                                     .mapToLong(SegmentPosition::offset)
                                     .sum(),
                     positions);
-            client.getRecentCuts().addCut(getStream().streamId(), index, cut);
+            client.getRecentCuts().addCut(getStream().streamId(), streamIndex, cut);
             return cut;
         });
     }

@@ -1,5 +1,7 @@
 package io.tierstream.controller.state;
 
+import io.tierstream.protocol.model.PrefixTopic;
+
 import static io.tierstream.protocol.runtime.Invariants.checkInvariant;
 
 import io.tierstream.controller.state.Command.AddStream;
@@ -277,6 +279,7 @@ public final class StreamCatalog {
         salvage.checkCatalogIsComplete();
         checkNameIsReleased(command.name());
         checkSuccessors(command.segments(), KeyRange.ALL, containerCount);
+        checkTopicNames(command.name(), command.topic());
 
         var info =
                 new StreamInfo(nextStreamId++, command.name(), command.config(), 1, command.nonce(), command.topic());
@@ -295,6 +298,27 @@ public final class StreamCatalog {
                 List.of(),
                 List.of()));
         startActivation(info, List.of(), infos);
+    }
+
+    /** Kafka clients have one namespace for streams and prefix topics. */
+    private void checkTopicNames(String streamName, @Nullable Topic topic) {
+        StreamState parent = streamsByName.get(Objects.requireNonNullElse(PrefixTopic.findStreamName(streamName), ""));
+        if (parent != null && parent.getInfo().getTopic().findPrefixTopic(streamName) != null) {
+            throw new TierstreamException(
+                    ErrorCode.STREAM_EXISTS,
+                    "name='%s' is a prefix topic of stream='%s'".formatted(streamName, parent.getInfo().name()));
+        }
+        for (PrefixTopic prefixTopic : topic == null ? List.<PrefixTopic>of() : topic.prefixTopics()) {
+            Validation.checkStreamName(prefixTopic.name());
+            if (!streamName.equals(PrefixTopic.findStreamName(prefixTopic.name()))) {
+                throw new TierstreamException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "prefix topic='%s' must be named '%s.' and a suffix without a dot".formatted(prefixTopic.name(), streamName));
+            } else if (streamsByName.containsKey(prefixTopic.name())) {
+                throw new TierstreamException(
+                        ErrorCode.STREAM_EXISTS, "a stream has the name of prefix topic='%s'".formatted(prefixTopic.name()));
+            }
+        }
     }
 
     Layout changeConfig(ChangeStreamConfig command) {
@@ -334,6 +358,7 @@ public final class StreamCatalog {
         Topic topic = command.topic() == null
                 ? info.getTopic()
                 : command.topic().changeTopic(config.routing(), info.getTopic());
+        checkTopicNames(info.name(), topic);
         if (!topic.numberings().equals(info.getTopic().numberings())
                 && stream.getSegments().stream().anyMatch(this::isPending)) {
             // It could be activated with the earlier numbering, and would then drop counts that consumers have seen.

@@ -158,7 +158,7 @@ public record ConfigRequests(Backend backend) {
         Map<String, DescribeConfigsResourceResult> entries = new TreeMap<>();
         CompletableFuture<?> lookup = completedFuture(true);
         if (resource.resourceType() == ConfigResource.Type.TOPIC.id()) {
-            lookup = backend.getCluster()
+            lookup = backend.getTopicCluster()
                     .fetchCurrentLayout(resource.resourceName(), false)
                     .thenAccept(layout -> {
                         addEntries(entries, TopicSettings.DEFAULTS, ConfigSource.DEFAULT_CONFIG, false);

@@ -1,5 +1,8 @@
 package io.tierstream.kafka.admin;
 
+import io.tierstream.protocol.model.PrefixTopic;
+import java.util.stream.Stream;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.admin.AdminOperations;
@@ -77,6 +80,7 @@ public record MetadataRequests(Backend backend) {
                 ? new AdminOperations(backend.getCluster())
                         .listStreams()
                         .thenCompose(streams -> Futures.collectResults(streams.stream()
+                                .flatMap(MetadataRequests::listTopics)
                                 .map(stream -> describeStream(stream, brokers, withEpochs))
                                 .toList()))
                 : Futures.collectResults(request.topics().stream()
@@ -154,6 +158,10 @@ public record MetadataRequests(Backend backend) {
                 .thenCompose(name -> describeTopic(name, brokers, withEpochs));
     }
 
+    private static Stream<StreamInfo> listTopics(StreamInfo stream) {
+        return Stream.concat(Stream.of(stream), stream.getTopic().prefixTopics().stream().map(stream::asPrefixTopic));
+    }
+
     private CompletableFuture<MetadataResponseTopic> describeStream(
             StreamInfo stream, Brokers brokers, boolean withEpochs) {
         return stream.config().isPartitioned()
@@ -183,11 +191,13 @@ public record MetadataRequests(Backend backend) {
             StreamInfo stream, List<SegmentInfo> segments, Brokers brokers, boolean withEpochs) {
         int partitionCount = stream.countPartitions();
         int leaderEpoch = withEpochs ? LeaderEpochs.computeEpoch(stream.streamId()) : LeaderEpochs.NONE;
+        PrefixTopic prefixTopic = stream.findOwnPrefixTopic();
+        int topicNumber = prefixTopic == null ? 0 : 1 + stream.getTopic().prefixTopics().indexOf(prefixTopic);
         // A new topic id lets a client accept fewer partitions, and the lower epoch of a cluster which has replaced its
         // own.
         var topic = new MetadataResponseTopic()
                 .setName(stream.name())
-                .setTopicId(new Uuid(stream.streamId(), stream.nonce()));
+                .setTopicId(new Uuid(stream.streamId(), stream.nonce() + topicNumber));
         return topic.setPartitions(new AbstractList<>() {
             @Override
             public int size() {

@@ -32,6 +32,7 @@ public final class Backend {
     private final EdgeSession session;
     private final IdleConnectionLimiter.Scope connections;
     private final ClusterClient cluster;
+    private final ClusterClient topicCluster;
     private final LayoutCache layouts;
     private final PartitionClient partitions;
 
@@ -65,8 +66,9 @@ public final class Backend {
                 session.wrapLoop(connections), List.of(loop.getConfig().self().address()), REQUEST_TIMEOUT);
         cluster.getViewTracker().offerView(loop.getBrokers().view());
         this.peerProbe = new PeerProbe(loop, cluster.getLoop());
-        this.layouts = new LayoutCache(cluster);
-        this.partitions = new PartitionClient(cluster, layouts);
+        this.topicCluster = cluster.createTopicScope();
+        this.layouts = new LayoutCache(topicCluster);
+        this.partitions = new PartitionClient(topicCluster, layouts);
     }
 
     public KafkaLoop getLoop() {
@@ -102,6 +104,11 @@ public final class Backend {
         return cluster;
     }
 
+    /** Returns a client that also finds prefix topics, as {@link #getLayouts} does. It is for consumers, and not for changes. */
+    public ClusterClient getTopicCluster() {
+        return topicCluster;
+    }
+
     public LayoutCache getLayouts() {
         return layouts;
     }
@@ -120,7 +127,7 @@ public final class Backend {
         Timer timer = cluster.getLoop().schedule(CONFIRMATION_DELAY.toNanos(), () -> confirmed.complete(false));
         CompletableFuture<Layout> result = confirmed.thenCompose(exists -> exists
                 ? CompletableFuture.completedFuture(layout)
-                : cluster.fetchCurrentLayout(layout.stream().name(), false));
+                : topicCluster.fetchCurrentLayout(layout.stream().name(), false));
         Map<Integer, Integer> indexesByContainerId = new LinkedHashMap<>();
         for (int index = 0; index < layout.segments().size(); index++) {
             indexesByContainerId.putIfAbsent(layout.segments().get(index).containerId(), index);

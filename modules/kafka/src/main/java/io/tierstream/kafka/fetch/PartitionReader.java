@@ -53,7 +53,7 @@ final class PartitionReader {
         this.backend = backend;
         this.loop = backend.getCluster().getLoop();
         this.feed = new SegmentFeed(
-                backend.getCluster(),
+                backend.getTopicCluster(),
                 index -> index == 0 ? decoders : backend.getLoop().openReadShare(),
                 memoryListener);
         this.changeListener = changeListener;

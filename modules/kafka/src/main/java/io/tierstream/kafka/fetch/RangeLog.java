@@ -81,7 +81,7 @@ final class RangeLog implements PartitionLog {
             Function<TimestampScan.Match, CompletableFuture<TimestampScan.Match>> updater) {
         var key = new SearchPositions.Key(layout.stream().streamId(), partition.getIndex(), timestamp);
         return searches.submitSearch(() ->
-                shared.awaitSearch(key, layout.stream().getTopic(), searches.getRemainingNanos(), starter, updater));
+                shared.awaitSearch(key, layout.stream(), searches.getRemainingNanos(), starter, updater));
     }
 
     private Reader startReader(RankCut cut, long offset, SegmentFeed feed, PartitionListener listener) {

@@ -1,5 +1,7 @@
 package io.tierstream.kafka.fetch;
 
+import io.tierstream.protocol.model.StreamInfo;
+
 import io.tierstream.client.topic.TimestampScan.Match;
 import io.tierstream.client.topic.TopicClient;
 import io.tierstream.kafka.backend.Backend;
@@ -27,14 +29,14 @@ final class RangeSearches implements Backend.Component {
     private final TopicClient client;
     private final Map<Key, Unclaimed> unclaimedSearches = new HashMap<>();
 
-    private record Key(SearchPositions.Key search, Topic.Numbering numbering) {}
+    private record Key(String topicName, SearchPositions.Key search, Topic.Numbering numbering) {}
 
     private record Unclaimed(CompletableFuture<Match> result, Timer timer) {}
 
     private RangeSearches(Backend backend) {
         this.loop = backend.getCluster().getLoop();
         this.client = new TopicClient(
-                backend.getCluster(),
+                backend.getTopicCluster(),
                 backend.getPartitions(),
                 backend.getLoop()::openReadShare,
                 backend.getLoop().getMergeBudget());
@@ -54,11 +56,11 @@ final class RangeSearches implements Backend.Component {
      */
     CompletableFuture<Match> awaitSearch(
             SearchPositions.Key searchKey,
-            Topic topic,
+            StreamInfo stream,
             long timeoutNanos,
             Supplier<CompletableFuture<Match>> starter,
             Function<Match, CompletableFuture<Match>> updater) {
-        var key = new Key(searchKey, topic.getLastNumbering());
+        var key = new Key(stream.name(), searchKey, stream.getTopic().getLastNumbering());
         Unclaimed earlier = unclaimedSearches.remove(key);
         if (earlier != null) {
             earlier.timer.cancel();

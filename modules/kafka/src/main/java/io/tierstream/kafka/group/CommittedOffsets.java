@@ -280,7 +280,7 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                                 offset -> GroupTables.formatKey(offset.topic(), offset.partition()),
                                 Collectors.toList())));
         return Futures.collectResults(keysByTopic.entrySet().stream()
-                        .map(topic -> backend.getCluster()
+                        .map(topic -> backend.getTopicCluster()
                                 .fetchLayout(topic.getKey(), false)
                                 .handle((_, error) ->
                                         error != null && Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)

@@ -26,7 +26,7 @@ final class ImpliedOffsets {
             return List.of();
         }
         List<CommittedOffset> own = stored.stream()
-                .filter(commit -> commit.streamId() == stream.streamId())
+                .filter(commit -> commit.streamId() == stream.streamId() && commit.topic().equals(stream.name()))
                 .toList();
         Set<Integer> committedPartitions =
                 own.stream().map(CommittedOffset::partition).collect(Collectors.toSet());

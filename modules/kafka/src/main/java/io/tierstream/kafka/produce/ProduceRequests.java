@@ -1,5 +1,7 @@
 package io.tierstream.kafka.produce;
 
+import io.tierstream.protocol.model.PrefixTopic;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -139,7 +141,13 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
         } catch (TierstreamException exception) {
             return failedFuture(exception);
         }
-        return backend.getLayouts().getLayout(topic);
+        return backend.getLayouts().getLayout(topic).thenApply(layout -> {
+            if (layout.stream().findOwnPrefixTopic() != null) {
+                throw Errors.INVALID_TOPIC_EXCEPTION.exception("topic='%s' is a read-only prefix topic; produce to '%s'"
+                        .formatted(topic, PrefixTopic.findStreamName(topic)));
+            }
+            return layout;
+        });
     }
 
     /** Returns whether {@link #appendRecords} has left batches in {@code request}, which must be admitted again. */

@@ -37,7 +37,23 @@ public record StreamInfo(
 
     /** Returns the number of partitions that Kafka clients see. */
     public int countPartitions() {
-        return config.isPartitioned() ? config.partitionCount() : getTopic().getPartitionCount();
+        return config.isPartitioned() ? config.partitionCount() : getTopic().countPartitions(getTopicKeys());
+    }
+
+    /** Returns how Kafka clients see a prefix topic of this stream: with its name in place of the stream's. */
+    public StreamInfo asPrefixTopic(PrefixTopic topic) {
+        return new StreamInfo(streamId, topic.name(), config, configVersion, nonce, storedTopic);
+    }
+
+    /** Returns null unless this is a result of {@link #asPrefixTopic}. */
+    public @Nullable PrefixTopic findOwnPrefixTopic() {
+        return getTopic().findPrefixTopic(name);
+    }
+
+    /** Returns the routing bytes of the events that Kafka clients see. */
+    public KeyRange getTopicKeys() {
+        PrefixTopic topic = findOwnPrefixTopic();
+        return topic == null ? KeyRange.ALL : KeyRange.ofPrefix(topic.keyPrefix());
     }
 
     public Topic getTopic() {

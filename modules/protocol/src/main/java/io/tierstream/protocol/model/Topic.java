@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param boundaries ascending; the starts of all partitions but the first. Empty for a partitioned stream.
  * @param numberings at least one, in ascending order of both components. The first is from {@link Long#MIN_VALUE}.
  * @param settings those that only Kafka clients set and read, sorted by name
+ * @param prefixTopics in the order of their creation
  */
-public record Topic(List<Bytes> boundaries, List<Numbering> numberings, List<Setting> settings) {
+public record Topic(List<Bytes> boundaries, List<Numbering> numberings, List<Setting> settings, List<PrefixTopic> prefixTopics) {
     public static final int MAX_PARTITION_COUNT = 1024;
 
     /** Every container of the stream stores the boundaries in each checkpoint. */
@@ -30,7 +31,7 @@ public record Topic(List<Bytes> boundaries, List<Numbering> numberings, List<Set
 
     /** That of a stream from before format version 4, whose earlier segments have no {@link TopicCounts}. */
     public static final Topic LEGACY =
-            new Topic(List.of(), List.of(new Numbering(ORIGIN_INTERVAL, Long.MIN_VALUE)), List.of());
+            new Topic(List.of(), List.of(new Numbering(ORIGIN_INTERVAL, Long.MIN_VALUE)), List.of(), List.of());
 
     /**
      * The offsets of the events from an append time until that of the next numbering. A change that would give an offset to another
@@ -45,7 +46,7 @@ public record Topic(List<Bytes> boundaries, List<Numbering> numberings, List<Set
 
     /** Returns the topic of a new stream, whose offsets start at 0. */
     public static Topic create(List<Bytes> boundaries) {
-        return new Topic(boundaries, List.of(new Numbering(0, Long.MIN_VALUE)), List.of());
+        return new Topic(boundaries, List.of(new Numbering(0, Long.MIN_VALUE)), List.of(), List.of());
     }
 
     public int getPartitionCount() {
@@ -61,6 +62,13 @@ public record Topic(List<Bytes> boundaries, List<Numbering> numberings, List<Set
     public int findPartition(Bytes routingBytes) {
         int index = Collections.binarySearch(boundaries, routingBytes);
         return index >= 0 ? index + 1 : -index - 1;
+    }
+
+    /** Returns the number of partitions that overlap {@code keys}. */
+    public int countPartitions(KeyRange keys) {
+        Bytes end = keys.end();
+        int endPartition = end == null ? getPartitionCount() : findPartition(end) + (hasBoundary(end) ? 0 : 1);
+        return endPartition - findPartition(keys.start());
     }
 
     public boolean hasBoundary(Bytes routingBytes) {
@@ -111,7 +119,7 @@ public record Topic(List<Bytes> boundaries, List<Numbering> numberings, List<Set
                     ErrorCode.INVALID_ARGUMENT,
                     "the partitions of a topic can be changed at most %d times".formatted(ORIGINS_PER_GENERATION - 1));
         }
-        return new Topic(newBoundaries, List.of(new Numbering(originOffset, Long.MIN_VALUE)), settings);
+        return new Topic(newBoundaries, List.of(new Numbering(originOffset, Long.MIN_VALUE)), settings, prefixTopics);
     }
 
     /**
@@ -136,7 +144,8 @@ public record Topic(List<Bytes> boundaries, List<Numbering> numberings, List<Set
                 boundaries,
                 Stream.concat(earlier, Stream.of(new Numbering(originOffset, fromMicros)))
                         .toList(),
-                settings);
+                settings,
+                prefixTopics);
     }
 
     /** Drops the numberings before that of {@code minOriginOffset}, and those that end by {@code expiryMicros}. */
@@ -144,7 +153,7 @@ public record Topic(List<Bytes> boundaries, List<Numbering> numberings, List<Set
         List<Numbering> kept = new ArrayList<>(numberings);
         kept.removeIf(numbering -> numbering.originOffset < minOriginOffset || getEndMicros(numbering) <= expiryMicros);
         kept.set(0, new Numbering(kept.get(0).originOffset, Long.MIN_VALUE));
-        return new Topic(boundaries, kept, settings);
+        return new Topic(boundaries, kept, settings, prefixTopics);
     }
 
     public Topic withSettings(List<Setting> changes) {
@@ -156,6 +165,25 @@ public record Topic(List<Bytes> boundaries, List<Numbering> numberings, List<Set
                 numberings,
                 settingsByName.values().stream()
                         .filter(setting -> setting.value != null)
-                        .toList());
+                        .toList(),
+                prefixTopics);
+    }
+
+    public @Nullable PrefixTopic findPrefixTopic(String name) {
+        return prefixTopics.stream().filter(known -> known.name().equals(name)).findFirst().orElse(null);
+    }
+
+    /** A name keeps its prefix, since its committed offsets would otherwise name other events. */
+    public Topic withPrefixTopic(PrefixTopic added) {
+        PrefixTopic known = findPrefixTopic(added.name());
+        if (known == null) {
+            Limits.checkRange("the count of prefix topics", prefixTopics.size() + 1, 1, PrefixTopic.MAX_COUNT);
+            return new Topic(boundaries, numberings, settings, Stream.concat(prefixTopics.stream(), Stream.of(added)).toList());
+        } else if (!known.equals(added)) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "topic='%s' has keyPrefix='%s', which cannot be changed".formatted(known.name(), known.keyPrefix()));
+        }
+        return this;
     }
 }

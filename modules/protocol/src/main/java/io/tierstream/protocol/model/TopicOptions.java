@@ -11,13 +11,18 @@ import java.util.stream.LongStream;
  *
  * @param boundaryKeys the keys at which the partitions of an ordered stream start, other than the first
  * @param partitionCount the number of equal partitions of a hashed stream, or 0
+ * @param prefixTopics added to those that an ordered stream has
  */
-public record TopicOptions(List<Bytes> boundaryKeys, int partitionCount, List<Topic.Setting> settings) {
+public record TopicOptions(List<Bytes> boundaryKeys, int partitionCount, List<Topic.Setting> settings, List<PrefixTopic> prefixTopics) {
     public static final TopicOptions DEFAULT = new TopicOptions(List.of(), 0, List.of());
 
     private static final int DEFAULT_HASHED_PARTITION_COUNT = 12;
     private static final int MAX_SETTING_COUNT = 64;
     private static final int MAX_SETTING_LENGTH = 256;
+
+    public TopicOptions(List<Bytes> boundaryKeys, int partitionCount, List<Topic.Setting> settings) {
+        this(boundaryKeys, partitionCount, settings, List.of());
+    }
 
     public static TopicOptions ofBoundaries(List<Bytes> boundaryKeys) {
         return new TopicOptions(List.copyOf(boundaryKeys), 0, List.of());
@@ -25,6 +30,10 @@ public record TopicOptions(List<Bytes> boundaryKeys, int partitionCount, List<To
 
     public static TopicOptions ofPartitionCount(int partitionCount) {
         return new TopicOptions(List.of(), partitionCount, List.of());
+    }
+
+    public TopicOptions withPrefixTopics(List<PrefixTopic> topics) {
+        return new TopicOptions(boundaryKeys, partitionCount, settings, List.copyOf(topics));
     }
 
     public boolean hasPartitions() {
@@ -41,12 +50,12 @@ public record TopicOptions(List<Bytes> boundaryKeys, int partitionCount, List<To
         } else {
             boundaries = selectBoundaries(splitBoundaries);
         }
-        return applySettings(Topic.create(boundaries));
+        return applySettings(addPrefixTopics(routing, Topic.create(boundaries)));
     }
 
     /** Returns the topic of an existing stream after this change. */
     public Topic changeTopic(Routing routing, Topic topic) {
-        return applySettings(hasPartitions() ? topic.withBoundaries(computeBoundaries(routing)) : topic);
+        return applySettings(addPrefixTopics(routing, hasPartitions() ? topic.withBoundaries(computeBoundaries(routing)) : topic));
     }
 
     /** Returns the ascending routing bytes at which the partitions start, or throws {@code INVALID_ARGUMENT}. */
@@ -72,6 +81,18 @@ public record TopicOptions(List<Bytes> boundaryKeys, int partitionCount, List<To
                                 .putInt((int) ((index << Integer.SIZE) / count))
                                 .array()))
                         .toList();
+    }
+
+    private Topic addPrefixTopics(Routing routing, Topic topic) {
+        Topic changed = topic;
+        for (PrefixTopic added : prefixTopics) {
+            if (routing != Routing.ORDERED) {
+                throw createError("prefix topics need routing=ORDERED, not %s".formatted(routing));
+            }
+            Limits.checkRange("the length of a topic's key prefix", added.keyPrefix().getLength(), 1, PrefixTopic.MAX_PREFIX_BYTES);
+            changed = changed.withPrefixTopic(added);
+        }
+        return changed;
     }
 
     private Topic applySettings(Topic topic) {
