@@ -39,14 +39,34 @@ public final class LatestService {
     /** After this, a lookup fails with the index's progress. The caller repeats it. */
     private static final long INDEX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Pages of several keys, each of up to {@link LatestMessage#MAX_PAGE_BYTES}. */
-    private static final int MAX_RUNNING_PAGES = 16;
+    /** The limit on the events of lookups that wait for the index or for the confirmation of the ownership. */
+    private static final long MAX_HELD_BYTES = 32 << 20;
 
     private final ContainerContext context;
     private final Catalog catalog;
     private final LogFollower follower;
     private final TieredEventLoader loader;
-    private int runningPageCount;
+    private long heldBytes;
+
+    /** The memory of one request. */
+    private final class Reservation {
+        private long byteCount;
+
+        /** Throws {@code THROTTLED} if other requests hold the limit. */
+        void addBytes(long addedBytes) {
+            if (heldBytes - byteCount >= MAX_HELD_BYTES) {
+                throw new TierstreamException(
+                        ErrorCode.THROTTLED, "other lookups hold the limit of %d bytes".formatted(MAX_HELD_BYTES));
+            }
+            byteCount += addedBytes;
+            heldBytes += addedBytes;
+        }
+
+        List<LatestEvent> addEvents(List<LatestEvent> events) {
+            addBytes(events.stream().mapToLong(LatestEvent::getByteCount).sum());
+            return events;
+        }
+    }
 
     /** {@code executor} scans log entries. Lookups wait for it, so it must not be one that encodes chunks. */
     public LatestService(ContainerContext context, Catalog catalog, Executor executor) {
@@ -58,18 +78,20 @@ public final class LatestService {
 
     /** A result has only committed events. It completes once no later owner is known to have started before this call. */
     public CompletableFuture<Message> executeRequest(LatestMessage request) {
+        var reservation = new Reservation();
         var confirmed = new CompletableFuture<Void>();
         context.log().confirmOwnership(() -> confirmed.complete(null));
         return CompletableFuture.completedFuture(request)
                 .<Message>thenCompose(body -> switch (body) {
-                    case FindLatestEvents find -> findEvents(find).thenApply(page -> page);
-                    case LoadLatestEvents load -> loadEvents(load).thenApply(LoadedEvents::new);
+                    case FindLatestEvents find -> findEvents(find, reservation).thenApply(page -> page);
+                    case LoadLatestEvents load -> loadEvents(load).thenApply(reservation::addEvents).thenApply(LoadedEvents::new);
                     case LatestEvents _, LoadedEvents _ ->
                         throw new TierstreamException(
                                 ErrorCode.INVALID_ARGUMENT,
                                 "a container does not serve " + body.getClass().getSimpleName());
                 })
-                .thenCombine(confirmed, (result, _) -> result);
+                .thenCombine(confirmed, (result, _) -> result)
+.whenComplete((_, _) -> heldBytes -= reservation.byteCount);
     }
 
     private CompletableFuture<List<LatestEvent>> loadEvents(LoadLatestEvents request) {
@@ -80,23 +102,21 @@ public final class LatestService {
                 .whenComplete((_, _) -> getStream(request.streamId()));
     }
 
-    private CompletableFuture<LatestEvents> findEvents(FindLatestEvents request) {
+    private CompletableFuture<LatestEvents> findEvents(FindLatestEvents request, Reservation reservation) {
         Limits.checkRange("maxBytes", request.maxBytes(), 1, LatestMessage.MAX_PAGE_BYTES);
         if (context.state().findStream(request.streamId()) == null) { // Its first segments here may not exist yet.
             request.segmentIds().forEach(segmentId -> checkExistence(segmentId, null));
             return CompletableFuture.completedFuture(new LatestEvents(List.of(), null, List.of()));
         }
         getStream(request.streamId());
-        int pageCount = isSingleKey(request.keys()) ? 0 : 1;
-        if (runningPageCount + pageCount > MAX_RUNNING_PAGES) {
-            throw new TierstreamException(
-                    ErrorCode.THROTTLED, "%d other lookups of key prefixes are running".formatted(MAX_RUNNING_PAGES));
+        if (!isSingleKey(request.keys())) {
+            reservation.addBytes(request.maxBytes()); // For the entries of the index.
         }
-        CompletableFuture<LogFollower.Result> recent =
-                follower.findEvents(request.streamId(), request.keys(), request.maxBytes());
-        runningPageCount += pageCount;
-        return recent.thenCompose(result -> addTieredEvents(request, result))
-                .whenComplete((_, _) -> runningPageCount -= pageCount)
+        return follower.findEvents(request.streamId(), request.keys(), request.maxBytes())
+                .thenCompose(recent -> {
+                    reservation.addEvents(recent.page().events());
+                    return addTieredEvents(request, recent);
+                })
                 .thenCombine(findSuccessors(request), (page, successors) -> {
                     long startMicros = getStream(request.streamId()).getStartMicros();
                     List<LatestEvent> retained = page.events().stream()

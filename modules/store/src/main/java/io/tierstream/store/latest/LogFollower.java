@@ -254,15 +254,24 @@ final class LogFollower {
         try {
             List<Long> unknownIds = scanner.scanEntries(entries, targets, maxTableBytes);
             if (unknownIds.isEmpty()) {
-                answers.replaceAll(answer -> new Answer(
-                        answer.table,
-                        answer.query,
-                        answer.table.content.findEvents(answer.query.keys, answer.query.maxBytes)));
+                findPages(answers);
             }
             return unknownIds;
         } finally {
             entries.forEach(ByteBuf::release);
         }
+    }
+
+    /** Removes the answers beyond the size of a step, whose queries stay for the next round. */
+    private static void findPages(List<Answer> answers) {
+        int count = 0;
+        for (long byteCount = 0; count < answers.size() && byteCount < STEP_BYTES; count++) {
+            Answer answer = answers.get(count);
+            KeyTable.Page page = answer.table.content.findEvents(answer.query.keys, answer.query.maxBytes);
+            answers.set(count, new Answer(answer.table, answer.query, page));
+            byteCount += page == null ? 0 : page.events().stream().mapToLong(LatestEvent::getByteCount).sum();
+        }
+        answers.subList(count, answers.size()).clear();
     }
 
     private CompletableFuture<Void> resolveSegments(List<Long> segmentIds) {
