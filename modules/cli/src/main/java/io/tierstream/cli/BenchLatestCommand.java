@@ -2,11 +2,11 @@ package io.tierstream.cli;
 
 import io.tierstream.bench.BenchCluster;
 import io.tierstream.bench.BenchOptions;
-import picocli.CommandLine.Command;
-import java.io.IOException;
-import io.tierstream.bench.scenario.LatestScenario;
 import io.tierstream.bench.Report;
+import io.tierstream.bench.scenario.LatestScenario;
 import io.tierstream.bench.scenario.RunSettings;
+import java.io.IOException;
+import picocli.CommandLine.Command;
 
 @Command(
         name = "latest",

@@ -1,10 +1,9 @@
 package io.tierstream.cli;
 
-import io.tierstream.protocol.model.PrefixTopic;
-
 import io.tierstream.client.GroupStart;
 import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.text.TimeArgument;
 import io.tierstream.text.TimeParser;

@@ -60,7 +60,8 @@ final class GroupCommand {
             try {
                 GroupReport.printDescription(admin.describeGroup(streamName, groupName), json);
             } catch (TierstreamException exception) {
-                if (exception.getCode() != ErrorCode.GROUP_NOT_FOUND && exception.getCode() != ErrorCode.STREAM_NOT_FOUND
+                if (exception.getCode() != ErrorCode.GROUP_NOT_FOUND
+                        && exception.getCode() != ErrorCode.STREAM_NOT_FOUND
                         && exception.getCode() != ErrorCode.INVALID_ARGUMENT) {
                     throw exception;
                 }
@@ -68,8 +69,11 @@ final class GroupCommand {
                 KafkaGroupDescription kafkaGroup = admin.describeKafkaGroups(streamName).stream()
                         .filter(group -> group.name().equals(groupName))
                         .findFirst()
-                        .orElseThrow(() -> exception.getCode() == ErrorCode.GROUP_NOT_FOUND ? exception : new TierstreamException(
-                                ErrorCode.GROUP_NOT_FOUND, "topic='%s' has no group name='%s'".formatted(streamName, groupName)));
+                        .orElseThrow(() -> exception.getCode() == ErrorCode.GROUP_NOT_FOUND
+                                ? exception
+                                : new TierstreamException(
+                                        ErrorCode.GROUP_NOT_FOUND,
+                                        "topic='%s' has no group name='%s'".formatted(streamName, groupName)));
                 GroupReport.printKafkaDescription(kafkaGroup, json);
             }
         }

@@ -1,13 +1,12 @@
 package io.tierstream.cli;
 
-import io.tierstream.protocol.model.PrefixTopic;
-
 import static java.util.Objects.requireNonNullElse;
 
 import io.tierstream.client.StreamUpdate;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.Partitions;
+import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.Storage;
@@ -96,7 +95,8 @@ final class StreamSettingOptions {
             names = "--prefix-topic",
             paramLabel = "NAME.SUFFIX=PREFIX",
             converter = Converters.TopicDeclaration.class,
-            description = "Add a read-only Kafka topic with the keys of an ordered stream that start with PREFIX. Repeatable.")
+            description =
+                    "Add a read-only Kafka topic with the keys of an ordered stream that start with PREFIX. Repeatable.")
     List<PrefixTopic> prefixTopics = new ArrayList<>();
 
     TopicOptions createTopicOptions() {

@@ -1,10 +1,5 @@
 package io.tierstream.cli;
 
-import org.apache.kafka.common.errors.InvalidTopicException;
-import java.util.regex.Pattern;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,9 +12,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -71,7 +70,8 @@ class KafkaRepartitionIT {
 
     @Test
     void groupReadsOneRegionAsATopic() throws Exception {
-        CLUSTER.getCommands().runCommand("stream create fleet --topic-boundary eu/ --topic-boundary eu/5 --topic-boundary us/");
+        CLUSTER.getCommands()
+                .runCommand("stream create fleet --topic-boundary eu/ --topic-boundary eu/5 --topic-boundary us/");
         for (String key : List.of("ap/1", "eu/1", "eu/7", "in/1", "us/1")) {
             appendEvent("fleet", key, EVENT_TIME);
         }
@@ -85,17 +85,23 @@ class KafkaRepartitionIT {
             consumer.commitSync();
         }
         appendEvent("fleet", "eu/2", EVENT_TIME);
-        assertThat(CLUSTER.getCommands().runCommand("group describe fleet.eu europe").getLines())
+        assertThat(CLUSTER.getCommands()
+                        .runCommand("group describe fleet.eu europe")
+                        .getLines())
                 .anyMatch(line -> line.matches(" *0 +1 +2 +1 *"));
         try (var consumer = kafka.createConsumer(settings)) {
             consumer.subscribe(List.of("fleet.eu"));
-            assertThat(KafkaClients.pollRecords(consumer, 1)).map(record -> record.key()).containsExactly("eu/2");
+            assertThat(KafkaClients.pollRecords(consumer, 1))
+                    .map(record -> record.key())
+                    .containsExactly("eu/2");
         }
         try (var producer = kafka.createProducer(Map.of());
                 var admin = kafka.createAdmin()) {
-            assertThatThrownBy(() -> producer.send(new ProducerRecord<>("fleet.eu", "eu/3", "")).get())
+            assertThatThrownBy(() -> producer.send(new ProducerRecord<>("fleet.eu", "eu/3", ""))
+                            .get())
                     .hasCauseInstanceOf(InvalidTopicException.class);
-            assertThatThrownBy(() -> admin.deleteTopics(List.of("fleet.eu")).all().get())
+            assertThatThrownBy(
+                            () -> admin.deleteTopics(List.of("fleet.eu")).all().get())
                     .hasCauseInstanceOf(UnknownTopicOrPartitionException.class);
         }
         assertThat(KafkaClients.readStream(CLUSTER.getClient(), "fleet")).hasSize(6);

@@ -1,7 +1,5 @@
 package io.tierstream.http;
 
-import io.tierstream.protocol.model.PrefixTopic;
-
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.buffer.ByteBuf;
@@ -17,6 +15,7 @@ import io.tierstream.protocol.message.ControllerMessage.Streams;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.Partitions;
+import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.Storage;
@@ -205,7 +204,11 @@ final class AdminHandler implements RequestHandler {
     private static TopicOptions parseTopic(JsonBody json) {
         long partitionCount =
                 requireNonNullElse(json.findInteger("topic_partition_count", 1, Topic.MAX_PARTITION_COUNT), 0L);
-        return new TopicOptions(json.getKeys("topic_boundaries"), (int) partitionCount, List.of(), json.getValues("prefix_topics", PrefixTopic::parseDeclaration));
+        return new TopicOptions(
+                json.getKeys("topic_boundaries"),
+                (int) partitionCount,
+                List.of(),
+                json.getValues("prefix_topics", PrefixTopic::parseDeclaration));
     }
 
     private static StreamConfig parseConfig(JsonBody json) {

@@ -1,8 +1,5 @@
 package io.tierstream.kafka;
 
-import io.tierstream.protocol.model.PrefixTopic;
-import io.tierstream.protocol.model.StreamConfig;
-
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
@@ -24,6 +21,8 @@ import io.tierstream.kafka.group.CommittedOffsets;
 import io.tierstream.kafka.group.GroupCoordinator;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.PrefixTopic;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.simulation.ScriptedCluster;
@@ -286,25 +285,37 @@ class RangeTopicTest {
         long middleOffset = records.ceilingKey(records.lastKey() / 2);
         assertThat(new SimulatedConsumer(listeners, 2, TOPIC + ".four", 0).readToEnd(middleOffset))
                 .isEqualTo(records.tailMap(middleOffset));
-        assertThat(new SimulatedConsumer(listeners, 1, TOPIC + ".four", 1).fetchRecords(0).errorCode())
+        assertThat(new SimulatedConsumer(listeners, 1, TOPIC + ".four", 1)
+                        .fetchRecords(0)
+                        .errorCode())
                 .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
-        assertThat(new SimulatedConsumer(listeners, 1, TOPIC + ".five", 0).fetchRecords(0).errorCode())
+        assertThat(new SimulatedConsumer(listeners, 1, TOPIC + ".five", 0)
+                        .fetchRecords(0)
+                        .errorCode())
                 .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
     }
 
     @Test
     void prefixTopicFollowsAChangeOfThePartitions() {
         addPrefixTopic(TOPIC + ".eu", "eu/");
-        appendEvents(40, EventWriter.NO_EVENT_TIME, index -> List.of("a", "eu/1", "eu/7", "us/1").get(index % 4));
+        appendEvents(
+                40,
+                EventWriter.NO_EVENT_TIME,
+                index -> List.of("a", "eu/1", "eu/7", "us/1").get(index % 4));
         listeners.awaitResult(listeners.admin.updateStream(
-                TOPIC, NO_UPDATE, TopicOptions.ofBoundaries(Stream.of("eu/", "eu/5", "eu0").map(Bytes::ofUtf8).toList())));
+                TOPIC,
+                NO_UPDATE,
+                TopicOptions.ofBoundaries(
+                        Stream.of("eu/", "eu/5", "eu0").map(Bytes::ofUtf8).toList())));
 
         for (int partition = 0; partition < 2; partition++) {
             assertThat(new SimulatedConsumer(listeners, 0, TOPIC + ".eu", partition).readAll())
                     .hasSize(10)
                     .isEqualTo(createConsumer(0, partition + 1).readAll());
         }
-        assertThat(new SimulatedConsumer(listeners, 0, TOPIC + ".eu", 2).fetchRecords(0).errorCode())
+        assertThat(new SimulatedConsumer(listeners, 0, TOPIC + ".eu", 2)
+                        .fetchRecords(0)
+                        .errorCode())
                 .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
     }
 
@@ -318,13 +329,16 @@ class RangeTopicTest {
         assertThatThrownBy(() -> addPrefixTopic("other.eu", "eu/")).hasMessageContaining("must be named");
         assertThatThrownBy(() -> addPrefixTopic(TOPIC + ".us", "us/")).hasMessageContaining("a stream has the name");
         assertThatThrownBy(() -> addPrefixTopic(TOPIC + ".all", "")).hasMessageContaining("key prefix");
-        assertThatThrownBy(() -> listeners.awaitResult(listeners.admin.createStream(TOPIC + ".eu", StreamConfig.DEFAULT, List.of())))
+        assertThatThrownBy(() -> listeners.awaitResult(
+                        listeners.admin.createStream(TOPIC + ".eu", StreamConfig.DEFAULT, List.of())))
                 .hasMessageContaining("is a prefix topic");
     }
 
     private void addPrefixTopic(String name, String keyPrefix) {
         listeners.awaitResult(listeners.admin.updateStream(
-                TOPIC, NO_UPDATE, TopicOptions.DEFAULT.withPrefixTopics(List.of(new PrefixTopic(name, Bytes.ofUtf8(keyPrefix))))));
+                TOPIC,
+                NO_UPDATE,
+                TopicOptions.DEFAULT.withPrefixTopics(List.of(new PrefixTopic(name, Bytes.ofUtf8(keyPrefix))))));
     }
 
     private void commitOffset(long offset) {

@@ -1,7 +1,5 @@
 package io.tierstream.text;
 
-import io.tierstream.protocol.model.PrefixTopic;
-
 import io.tierstream.client.GroupDescription;
 import io.tierstream.client.KafkaGroupDescription;
 import io.tierstream.client.StreamDescription;
@@ -13,6 +11,7 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.DeclaredColumn;
+import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -39,7 +38,11 @@ public final class JsonReports {
                     description.stream().getTopic().boundaries().stream()
                             .map(Bytes::toString)
                             .toList());
-            fields.put("prefix_topics", description.stream().getTopic().prefixTopics().stream().map(PrefixTopic::formatDeclaration).toList());
+            fields.put(
+                    "prefix_topics",
+                    description.stream().getTopic().prefixTopics().stream()
+                            .map(PrefixTopic::formatDeclaration)
+                            .toList());
         }
         fields.put("topic_partition_count", description.stream().countPartitions());
         fields.put("epoch", description.epoch());

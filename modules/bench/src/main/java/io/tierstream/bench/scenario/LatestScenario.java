@@ -1,39 +1,38 @@
 package io.tierstream.bench.scenario;
 
-import java.util.Arrays;
-import io.tierstream.bench.BenchCluster;
-import io.tierstream.bench.BenchOptions;
-import java.time.Duration;
-import io.tierstream.client.Event;
-import io.tierstream.client.EventReader;
-import io.tierstream.bench.payload.EventStamp;
-import io.tierstream.client.EventWriter;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.io.IOException;
-import io.tierstream.bench.KeySpace;
-import io.tierstream.bench.load.LatencyRecorder;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Random;
-import java.util.random.RandomGenerator;
-import io.tierstream.client.ReaderOptions;
-import io.tierstream.bench.Report;
-import io.tierstream.protocol.model.StreamConfig;
-import io.tierstream.client.TierstreamClient;
-import io.tierstream.protocol.model.TierstreamException;
-import java.util.concurrent.TimeUnit;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tierstream.bench.BenchCluster;
+import io.tierstream.bench.BenchOptions;
+import io.tierstream.bench.KeySpace;
+import io.tierstream.bench.Report;
+import io.tierstream.bench.load.LatencyRecorder;
+import io.tierstream.bench.payload.EventStamp;
+import io.tierstream.client.Event;
+import io.tierstream.client.EventReader;
+import io.tierstream.client.EventWriter;
+import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.TierstreamClient;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.TierstreamException;
+import java.io.IOException;
 import java.net.URI;
-import java.nio.ByteBuffer;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The load of {@link IngestScenario}, beside open-loop lookups of the latest events of its keys, and of keys that are only in the
@@ -63,7 +62,8 @@ public final class LatestScenario {
         void checkKey(RandomGenerator random) throws IOException, InterruptedException;
     }
 
-    private LatestScenario(BenchOptions options, KeySpace keySpace, LoadRun run, TierstreamClient client, boolean expires) {
+    private LatestScenario(
+            BenchOptions options, KeySpace keySpace, LoadRun run, TierstreamClient client, boolean expires) {
         this.expires = expires;
         this.options = options;
         this.keySpace = keySpace;
@@ -79,12 +79,20 @@ public final class LatestScenario {
         try (BenchCluster cluster = settings.launchCluster(launcher, options);
                 var run = new LoadRun(options, settings, cluster, workload);
                 TierstreamClient client = TierstreamClient.connect(cluster.getEndpoints(), cluster.getClientOptions());
-                HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+                HttpClient http = HttpClient.newBuilder()
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .build()) {
             var scenario = new LatestScenario(options, workload.keySpace(), run, client, settings.retention() != null);
             Map<String, Probe> probes = new LinkedHashMap<>();
             probes.put("latest", random -> scenario.checkActiveKey(scenario::findWithJava, random));
             probes.put("latest_silent", scenario::checkSilentKey);
-            String url = client.getAdmin().getClusterStatus().view().members().getFirst().node().httpUrl();
+            String url = client.getAdmin()
+                    .getClusterStatus()
+                    .view()
+                    .members()
+                    .getFirst()
+                    .node()
+                    .httpUrl();
             if (url != null && url.startsWith("http:")) {
                 Lookup lookup = (streamName, key) -> findWithHttp(http, url, streamName, key);
                 probes.put("latest_http", random -> scenario.checkActiveKey(lookup, random));
@@ -108,12 +116,14 @@ public final class LatestScenario {
                 long dueMicros = TimeUnit.MICROSECONDS.convert(due);
                 probes.forEach((name, probe) -> threads.execute(() -> {
                     runProbe(probe, random);
-                    Objects.requireNonNull(recorders.get(name)).recordLatency(dueMicros, run.getClock().getMicros());
+                    Objects.requireNonNull(recorders.get(name))
+                            .recordLatency(dueMicros, run.getClock().getMicros());
                 }));
             }
         }
         recorders.forEach((name, recorder) -> {
-            LatencyRecorder.Latencies latencies = recorder.getLatencies(options.warmup().toSeconds(), Long.MAX_VALUE);
+            LatencyRecorder.Latencies latencies =
+                    recorder.getLatencies(options.warmup().toSeconds(), Long.MAX_VALUE);
             run.getReport().putDecimal(name + "_p50_ms", latencies.p50Millis());
             run.getReport().putDecimal(name + "_p99_ms", latencies.p99Millis(), TARGET_P99_MILLIS);
             run.getReport().putDecimal(name + "_max_ms", latencies.maxMillis());
@@ -142,7 +152,8 @@ public final class LatestScenario {
     private void checkSilentKey(RandomGenerator random) {
         String key = "truck-" + random.nextInt(SILENT_KEY_COUNT);
         if (!Arrays.equals(findWithJava(silentStreamName, key), key.getBytes(UTF_8))) {
-            run.getReport().addViolations(1, List.of("the latest event of the silent key='%s' is wrong".formatted(key)));
+            run.getReport()
+                    .addViolations(1, List.of("the latest event of the silent key='%s' is wrong".formatted(key)));
         }
     }
 
@@ -151,13 +162,17 @@ public final class LatestScenario {
         String key = keySpace.getKeys().get(keyIndex);
         int acknowledgedCount = run.getGenerator().getAcknowledgedCount(keyIndex);
         byte[] value = lookup.findValue(run.getStreamName(), key);
-        EventStamp stamp = value == null ? null : options.payloadFormat().verifyValue(options.seed(), ByteBuffer.wrap(value));
+        EventStamp stamp =
+                value == null ? null : options.payloadFormat().verifyValue(options.seed(), ByteBuffer.wrap(value));
         boolean correct = value == null
                 ? acknowledgedCount == 0 || expires
                 : stamp != null && stamp.keyIndex() == keyIndex && stamp.sequence() + 1 >= acknowledgedCount;
         if (!correct) {
             run.getReport()
-                    .addViolations(1, List.of("the latest event of key='%s' is %s after acknowledgedCount=%d".formatted(key, stamp, acknowledgedCount)));
+                    .addViolations(
+                            1,
+                            List.of("the latest event of key='%s' is %s after acknowledgedCount=%d"
+                                    .formatted(key, stamp, acknowledgedCount)));
         }
     }
 
@@ -180,7 +195,8 @@ public final class LatestScenario {
     private static byte @Nullable [] findWithHttp(HttpClient http, String url, String streamName, String key)
             throws IOException, InterruptedException {
         var uri = URI.create("%s/v1/streams/%s/events?latest=true&format=value&key=%s".formatted(url, streamName, key));
-        HttpResponse<byte[]> response = http.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofByteArray());
+        HttpResponse<byte[]> response =
+                http.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofByteArray());
         if (response.statusCode() != 200) {
             throw new IOException("status=%d: %s".formatted(response.statusCode(), new String(response.body(), UTF_8)));
         }

@@ -1,9 +1,5 @@
 package io.tierstream.client.cluster;
 
-import io.tierstream.protocol.runtime.Completions;
-import io.tierstream.protocol.model.ErrorCode;
-import io.tierstream.protocol.model.PrefixTopic;
-
 import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetLayout;
 import io.tierstream.protocol.message.ControllerMessage.GetView;
@@ -13,9 +9,12 @@ import io.tierstream.protocol.message.IcebergMessage;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.rpc.ContainerClient;
 import io.tierstream.protocol.rpc.ControllerClient;
+import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import java.time.Duration;
@@ -82,7 +81,8 @@ public final class ClusterClient {
 
     /** Returns a client with the connections of this one, which sends and repeats no request once {@code callerLeft} is true. */
     public ClusterClient createCallScope(BooleanSupplier callerLeft) {
-        return new ClusterClient(this, () -> this.callerLeft.getAsBoolean() || callerLeft.getAsBoolean(), findsPrefixTopics);
+        return new ClusterClient(
+                this, () -> this.callerLeft.getAsBoolean() || callerLeft.getAsBoolean(), findsPrefixTopics);
     }
 
     /** Returns a client with the connections of this one, whose lookups of layouts also accept the name of a {@link PrefixTopic}. */
@@ -126,7 +126,8 @@ public final class ClusterClient {
 
     /** Returns the latest segments of a stream, or with {@code initial} those at its start. It needs a quorum. */
     public CompletableFuture<Layout> fetchCurrentLayout(String streamName, boolean initial) {
-        return resolveTopic(streamName, initial, callController(new GetCurrentLayout(streamName, initial), Layout.class));
+        return resolveTopic(
+                streamName, initial, callController(new GetCurrentLayout(streamName, initial), Layout.class));
     }
 
     /** Returns a possibly stale layout of {@code stream}. It fails with {@code STREAM_NOT_FOUND} only if a quorum agrees. */
@@ -144,30 +145,33 @@ public final class ClusterClient {
     }
 
     /** Like the absence of a stream, that of a prefix topic is a quorum's answer. */
-    private CompletableFuture<Layout> resolveTopic(String name, boolean initial, CompletableFuture<Layout> streamLayout) {
+    private CompletableFuture<Layout> resolveTopic(
+            String name, boolean initial, CompletableFuture<Layout> streamLayout) {
         String streamName = findsPrefixTopics ? PrefixTopic.findStreamName(name) : null;
         if (streamName == null) {
             return streamLayout;
         }
         return streamLayout.exceptionallyCompose(failure -> !Completions.hasCode(failure, ErrorCode.STREAM_NOT_FOUND)
                 ? streamLayout
-                : callController(new GetCurrentLayout(streamName, initial), Layout.class).handle((layout, error) -> {
-                    if (error != null && Failures.unwrapError(error).isRetryable()) {
-                        throw Failures.unwrapError(error);
-                    }
-                    PrefixTopic topic = error == null ? layout.stream().getTopic().findPrefixTopic(name) : null;
-                    if (topic == null) {
-                        throw Failures.unwrapError(failure);
-                    }
-                    return new Layout(
-                            layout.stream().asPrefixTopic(topic),
-                            layout.epoch(),
-                            layout.segments(),
-                            layout.containerIds(),
-                            layout.homeContainerId(),
-                            layout.startTimeMicros(),
-                            layout.expiryTimeMicros());
-                }));
+                : callController(new GetCurrentLayout(streamName, initial), Layout.class)
+                        .handle((layout, error) -> {
+                            if (error != null && Failures.unwrapError(error).isRetryable()) {
+                                throw Failures.unwrapError(error);
+                            }
+                            PrefixTopic topic =
+                                    error == null ? layout.stream().getTopic().findPrefixTopic(name) : null;
+                            if (topic == null) {
+                                throw Failures.unwrapError(failure);
+                            }
+                            return new Layout(
+                                    layout.stream().asPrefixTopic(topic),
+                                    layout.epoch(),
+                                    layout.segments(),
+                                    layout.containerIds(),
+                                    layout.homeContainerId(),
+                                    layout.startTimeMicros(),
+                                    layout.expiryTimeMicros());
+                        }));
     }
 
     public <T extends Message> CompletableFuture<T> callController(Message request, Class<T> resultType) {

@@ -1,7 +1,5 @@
 package io.tierstream.client.topic;
 
-import java.util.Objects;
-
 import static java.util.Objects.requireNonNull;
 
 import io.tierstream.client.Event;
@@ -22,6 +20,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -117,7 +116,8 @@ public final class PartitionMerger implements SegmentFeed.Sink {
         this.turn = new MergeTurn(loop, client.getMergeBudget(), this::scheduleMerge);
         this.listener = listener;
         this.range = partition.getRange();
-        this.deliveredRange = Objects.requireNonNull(range.intersect(partition.getStream().getTopicKeys()));
+        this.deliveredRange =
+                Objects.requireNonNull(range.intersect(partition.getStream().getTopicKeys()));
         this.startOffset = startOffset;
         this.numbering = cut.numbering();
         this.frontier = startSegments(cut);

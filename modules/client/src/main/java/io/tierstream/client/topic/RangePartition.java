@@ -47,7 +47,8 @@ public final class RangePartition {
         this.latest = latest;
         this.index = index;
         this.topic = latest.stream().getTopic();
-        this.streamIndex = index + topic.findPartition(latest.stream().getTopicKeys().start());
+        this.streamIndex =
+                index + topic.findPartition(latest.stream().getTopicKeys().start());
         this.counter = new LineageCounter(client, latest.stream(), streamIndex);
     }
 

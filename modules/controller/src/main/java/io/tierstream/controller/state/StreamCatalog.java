@@ -1,7 +1,5 @@
 package io.tierstream.controller.state;
 
-import io.tierstream.protocol.model.PrefixTopic;
-
 import static io.tierstream.protocol.runtime.Invariants.checkInvariant;
 
 import io.tierstream.controller.state.Command.AddStream;
@@ -20,6 +18,7 @@ import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.LineageMark;
+import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
@@ -306,17 +305,20 @@ public final class StreamCatalog {
         if (parent != null && parent.getInfo().getTopic().findPrefixTopic(streamName) != null) {
             throw new TierstreamException(
                     ErrorCode.STREAM_EXISTS,
-                    "name='%s' is a prefix topic of stream='%s'".formatted(streamName, parent.getInfo().name()));
+                    "name='%s' is a prefix topic of stream='%s'"
+                            .formatted(streamName, parent.getInfo().name()));
         }
         for (PrefixTopic prefixTopic : topic == null ? List.<PrefixTopic>of() : topic.prefixTopics()) {
             Validation.checkStreamName(prefixTopic.name());
             if (!streamName.equals(PrefixTopic.findStreamName(prefixTopic.name()))) {
                 throw new TierstreamException(
                         ErrorCode.INVALID_ARGUMENT,
-                        "prefix topic='%s' must be named '%s.' and a suffix without a dot".formatted(prefixTopic.name(), streamName));
+                        "prefix topic='%s' must be named '%s.' and a suffix without a dot"
+                                .formatted(prefixTopic.name(), streamName));
             } else if (streamsByName.containsKey(prefixTopic.name())) {
                 throw new TierstreamException(
-                        ErrorCode.STREAM_EXISTS, "a stream has the name of prefix topic='%s'".formatted(prefixTopic.name()));
+                        ErrorCode.STREAM_EXISTS,
+                        "a stream has the name of prefix topic='%s'".formatted(prefixTopic.name()));
             }
         }
     }

@@ -1,8 +1,5 @@
 package io.tierstream.kafka.admin;
 
-import io.tierstream.protocol.model.PrefixTopic;
-import java.util.stream.Stream;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.admin.AdminOperations;
@@ -16,6 +13,7 @@ import io.tierstream.kafka.backend.LeaderEpochs;
 import io.tierstream.kafka.backend.SharedQuery;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.Partitions;
+import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.rpc.ChangeGuard;
@@ -26,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -159,7 +158,8 @@ public record MetadataRequests(Backend backend) {
     }
 
     private static Stream<StreamInfo> listTopics(StreamInfo stream) {
-        return Stream.concat(Stream.of(stream), stream.getTopic().prefixTopics().stream().map(stream::asPrefixTopic));
+        return Stream.concat(
+                Stream.of(stream), stream.getTopic().prefixTopics().stream().map(stream::asPrefixTopic));
     }
 
     private CompletableFuture<MetadataResponseTopic> describeStream(
@@ -192,7 +192,8 @@ public record MetadataRequests(Backend backend) {
         int partitionCount = stream.countPartitions();
         int leaderEpoch = withEpochs ? LeaderEpochs.computeEpoch(stream.streamId()) : LeaderEpochs.NONE;
         PrefixTopic prefixTopic = stream.findOwnPrefixTopic();
-        int topicNumber = prefixTopic == null ? 0 : 1 + stream.getTopic().prefixTopics().indexOf(prefixTopic);
+        int topicNumber =
+                prefixTopic == null ? 0 : 1 + stream.getTopic().prefixTopics().indexOf(prefixTopic);
         // A new topic id lets a client accept fewer partitions, and the lower epoch of a cluster which has replaced its
         // own.
         var topic = new MetadataResponseTopic()

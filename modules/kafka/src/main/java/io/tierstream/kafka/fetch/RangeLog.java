@@ -80,8 +80,8 @@ final class RangeLog implements PartitionLog {
             Supplier<CompletableFuture<TimestampScan.Match>> starter,
             Function<TimestampScan.Match, CompletableFuture<TimestampScan.Match>> updater) {
         var key = new SearchPositions.Key(layout.stream().streamId(), partition.getIndex(), timestamp);
-        return searches.submitSearch(() ->
-                shared.awaitSearch(key, layout.stream(), searches.getRemainingNanos(), starter, updater));
+        return searches.submitSearch(
+                () -> shared.awaitSearch(key, layout.stream(), searches.getRemainingNanos(), starter, updater));
     }
 
     private Reader startReader(RankCut cut, long offset, SegmentFeed feed, PartitionListener listener) {

@@ -1,11 +1,10 @@
 package io.tierstream.kafka.fetch;
 
-import io.tierstream.protocol.model.StreamInfo;
-
 import io.tierstream.client.topic.TimestampScan.Match;
 import io.tierstream.client.topic.TopicClient;
 import io.tierstream.kafka.backend.Backend;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.runtime.EventLoop;

@@ -26,7 +26,8 @@ final class ImpliedOffsets {
             return List.of();
         }
         List<CommittedOffset> own = stored.stream()
-                .filter(commit -> commit.streamId() == stream.streamId() && commit.topic().equals(stream.name()))
+                .filter(commit ->
+                        commit.streamId() == stream.streamId() && commit.topic().equals(stream.name()))
                 .toList();
         Set<Integer> committedPartitions =
                 own.stream().map(CommittedOffset::partition).collect(Collectors.toSet());

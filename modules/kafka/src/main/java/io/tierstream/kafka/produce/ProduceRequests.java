@@ -1,7 +1,5 @@
 package io.tierstream.kafka.produce;
 
-import io.tierstream.protocol.model.PrefixTopic;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -24,6 +22,7 @@ import io.tierstream.protocol.message.PartitionMessage.PartitionResult;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.protocol.rpc.ChangeGuard;

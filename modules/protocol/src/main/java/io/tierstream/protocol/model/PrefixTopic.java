@@ -18,7 +18,8 @@ public record PrefixTopic(String name, Bytes keyPrefix) {
     public static PrefixTopic parseDeclaration(String text) {
         int index = text.indexOf('=');
         if (index < 0) {
-            throw new IllegalArgumentException("'%s' must have the form TOPIC=PREFIX, such as fleet.eu=eu/".formatted(text));
+            throw new IllegalArgumentException(
+                    "'%s' must have the form TOPIC=PREFIX, such as fleet.eu=eu/".formatted(text));
         }
         return new PrefixTopic(text.substring(0, index), Bytes.ofUtf8(text.substring(index + 1)));
     }

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param settings those that only Kafka clients set and read, sorted by name
  * @param prefixTopics in the order of their creation
  */
-public record Topic(List<Bytes> boundaries, List<Numbering> numberings, List<Setting> settings, List<PrefixTopic> prefixTopics) {
+public record Topic(
+        List<Bytes> boundaries, List<Numbering> numberings, List<Setting> settings, List<PrefixTopic> prefixTopics) {
     public static final int MAX_PARTITION_COUNT = 1024;
 
     /** Every container of the stream stores the boundaries in each checkpoint. */
@@ -170,7 +171,10 @@ public record Topic(List<Bytes> boundaries, List<Numbering> numberings, List<Set
     }
 
     public @Nullable PrefixTopic findPrefixTopic(String name) {
-        return prefixTopics.stream().filter(known -> known.name().equals(name)).findFirst().orElse(null);
+        return prefixTopics.stream()
+                .filter(known -> known.name().equals(name))
+                .findFirst()
+                .orElse(null);
     }
 
     /** A name keeps its prefix, since its committed offsets would otherwise name other events. */
@@ -178,11 +182,16 @@ public record Topic(List<Bytes> boundaries, List<Numbering> numberings, List<Set
         PrefixTopic known = findPrefixTopic(added.name());
         if (known == null) {
             Limits.checkRange("the count of prefix topics", prefixTopics.size() + 1, 1, PrefixTopic.MAX_COUNT);
-            return new Topic(boundaries, numberings, settings, Stream.concat(prefixTopics.stream(), Stream.of(added)).toList());
+            return new Topic(
+                    boundaries,
+                    numberings,
+                    settings,
+                    Stream.concat(prefixTopics.stream(), Stream.of(added)).toList());
         } else if (!known.equals(added)) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
-                    "topic='%s' has keyPrefix='%s', which cannot be changed".formatted(known.name(), known.keyPrefix()));
+                    "topic='%s' has keyPrefix='%s', which cannot be changed"
+                            .formatted(known.name(), known.keyPrefix()));
         }
         return this;
     }

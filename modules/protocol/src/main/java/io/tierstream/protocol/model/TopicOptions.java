@@ -13,7 +13,8 @@ import java.util.stream.LongStream;
  * @param partitionCount the number of equal partitions of a hashed stream, or 0
  * @param prefixTopics added to those that an ordered stream has
  */
-public record TopicOptions(List<Bytes> boundaryKeys, int partitionCount, List<Topic.Setting> settings, List<PrefixTopic> prefixTopics) {
+public record TopicOptions(
+        List<Bytes> boundaryKeys, int partitionCount, List<Topic.Setting> settings, List<PrefixTopic> prefixTopics) {
     public static final TopicOptions DEFAULT = new TopicOptions(List.of(), 0, List.of());
 
     private static final int DEFAULT_HASHED_PARTITION_COUNT = 12;
@@ -55,7 +56,8 @@ public record TopicOptions(List<Bytes> boundaryKeys, int partitionCount, List<To
 
     /** Returns the topic of an existing stream after this change. */
     public Topic changeTopic(Routing routing, Topic topic) {
-        return applySettings(addPrefixTopics(routing, hasPartitions() ? topic.withBoundaries(computeBoundaries(routing)) : topic));
+        return applySettings(
+                addPrefixTopics(routing, hasPartitions() ? topic.withBoundaries(computeBoundaries(routing)) : topic));
     }
 
     /** Returns the ascending routing bytes at which the partitions start, or throws {@code INVALID_ARGUMENT}. */
@@ -89,7 +91,11 @@ public record TopicOptions(List<Bytes> boundaryKeys, int partitionCount, List<To
             if (routing != Routing.ORDERED) {
                 throw createError("prefix topics need routing=ORDERED, not %s".formatted(routing));
             }
-            Limits.checkRange("the length of a topic's key prefix", added.keyPrefix().getLength(), 1, PrefixTopic.MAX_PREFIX_BYTES);
+            Limits.checkRange(
+                    "the length of a topic's key prefix",
+                    added.keyPrefix().getLength(),
+                    1,
+                    PrefixTopic.MAX_PREFIX_BYTES);
             changed = changed.withPrefixTopic(added);
         }
         return changed;

@@ -84,14 +84,15 @@ public final class LatestService {
         return CompletableFuture.completedFuture(request)
                 .<Message>thenCompose(body -> switch (body) {
                     case FindLatestEvents find -> findEvents(find, reservation).thenApply(page -> page);
-                    case LoadLatestEvents load -> loadEvents(load).thenApply(reservation::addEvents).thenApply(LoadedEvents::new);
+                    case LoadLatestEvents load ->
+                        loadEvents(load).thenApply(reservation::addEvents).thenApply(LoadedEvents::new);
                     case LatestEvents _, LoadedEvents _ ->
                         throw new TierstreamException(
                                 ErrorCode.INVALID_ARGUMENT,
                                 "a container does not serve " + body.getClass().getSimpleName());
                 })
                 .thenCombine(confirmed, (result, _) -> result)
-.whenComplete((_, _) -> heldBytes -= reservation.byteCount);
+                .whenComplete((_, _) -> heldBytes -= reservation.byteCount);
     }
 
     private CompletableFuture<List<LatestEvent>> loadEvents(LoadLatestEvents request) {

@@ -1,5 +1,6 @@
 package io.tierstream.store.latest;
 
+import io.tierstream.protocol.message.LatestMessage.LatestEvent;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
@@ -269,7 +270,11 @@ final class LogFollower {
             Answer answer = answers.get(count);
             KeyTable.Page page = answer.table.content.findEvents(answer.query.keys, answer.query.maxBytes);
             answers.set(count, new Answer(answer.table, answer.query, page));
-            byteCount += page == null ? 0 : page.events().stream().mapToLong(LatestEvent::getByteCount).sum();
+            byteCount += page == null
+                    ? 0
+                    : page.events().stream()
+                            .mapToLong(LatestEvent::getByteCount)
+                            .sum();
         }
         answers.subList(count, answers.size()).clear();
     }
