@@ -1,7 +1,7 @@
 package io.tierstream.store.latest;
 
-import io.tierstream.protocol.message.LatestMessage.LatestEvent;
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.message.LatestMessage.LatestEvent;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
