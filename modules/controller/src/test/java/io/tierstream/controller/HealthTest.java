@@ -76,6 +76,22 @@ class HealthTest {
     }
 
     @Test
+    void longerCommitsSpreadAHighLoadOverMoreStoresBeforeTheyAreLate() {
+        containers.cpuPercent = _ -> 50;
+        containers.commitLatencyNanos = _ -> 2_000_000;
+        setLoad(700e6);
+        runForSeconds(20);
+        assertThat(getLoadsByNode()).hasSize(3);
+
+        containers.commitLatencyNanos = _ -> 4_500_000;
+        runForSeconds(20);
+        assertThat(getLoadsByNode()).hasSizeBetween(5, 6);
+        long epoch = cluster.getLayout("fleet").epoch();
+        runForSeconds(30);
+        assertThat(cluster.getLayout("fleet").epoch()).isEqualTo(epoch);
+    }
+
+    @Test
     void slowNetworkNeverLeavesASecondContainerOnAStore() {
         containers.commitLatencyNanos = _ -> 12_000_000;
         cluster.nodes.values().forEach(node -> node.work = createReport(new Delays(12_000, 200, 500, 100), 0));

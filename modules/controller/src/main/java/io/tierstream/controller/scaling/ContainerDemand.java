@@ -30,6 +30,14 @@ final class ContainerDemand {
     private static final long MAX_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(Delays.MAX_PROMPT_APPEND_MICROS);
     private static final long PREFERRED_DELAY_NANOS = MAX_DELAY_NANOS * 9 / 10;
 
+    /**
+     * The cost bytes that a store should have between arrival and commit. More form bursts on its link, whose queue shows in the slowest
+     * appends long before the mean is late. A slower network so gets more stores for a load; see {@code journal/fleet-network.md}.
+     */
+    private static final double PREFERRED_UNCOMMITTED_BYTES = 640 << 10;
+
+    private static final double MAX_UNCOMMITTED_BYTES = PREFERRED_UNCOMMITTED_BYTES * Placement.MAX_IMBALANCE_RATIO;
+
     /** A failure then stalls only a part of the keys, and the stores that take over run compiled code. */
     private static final int MIN_STORE_COUNT = 3;
 
@@ -90,9 +98,11 @@ final class ContainerDemand {
                 (int) Math.min(MIN_STORE_COUNT, usableStoreCount),
                 Math.ceilDiv(
                         (int) ContainerLoad.computeSum(active, ContainerLoad::getSegmentCount), MAX_SEGMENT_COUNT));
-        int nextCount = tryGrowth(stores, count, cpuPercent, delayNanos);
+        double uncommittedBytes = load * averageDelayNanos / 1e9;
+        boolean late = delayNanos > MAX_DELAY_NANOS || uncommittedBytes > MAX_UNCOMMITTED_BYTES * count;
+        int nextCount = tryGrowth(stores, count, cpuPercent, late);
         if (nextCount == count) {
-            nextCount = tryShrink(count, minCount, usableStoreCount);
+            nextCount = tryShrink(count, minCount, usableStoreCount, uncommittedBytes);
         }
         if (nextCount != count) {
             LOG.info(
@@ -108,11 +118,11 @@ final class ContainerDemand {
     }
 
     /** Returns a greater count if the loops have been full or the commits late for long enough, and otherwise {@code count}. */
-    private int tryGrowth(List<Store> stores, int count, double cpuPercent, long delayNanos) {
+    private int tryGrowth(List<Store> stores, int count, double cpuPercent, boolean late) {
         double forecastCpuPercent =
                 cpuPercent + Math.clamp(cpuPercent - averageCpuPercent, 0, MAX_FORECAST_RISE_PERCENT * count);
         busyRoundCount = forecastCpuPercent > MAX_CPU_PERCENT * count ? busyRoundCount + 1 : 0;
-        lateRoundCount = delayNanos > MAX_DELAY_NANOS ? lateRoundCount + 1 : 0;
+        lateRoundCount = late ? lateRoundCount + 1 : 0;
         int grownCount = Math.max(
                 busyRoundCount >= BUSY_ROUNDS ? (int) Math.ceil(forecastCpuPercent / GROWN_CPU_PERCENT) : count,
                 lateRoundCount >= LATE_ROUNDS ? count + countReliefContainers(stores, count) : count);
@@ -132,10 +142,12 @@ final class ContainerDemand {
     }
 
     /** Returns a lower count if it has long sufficed, even with CPU and delay proportional to load, and otherwise {@code count}. */
-    private int tryShrink(int count, int minCount, long storeCount) {
+    private int tryShrink(int count, int minCount, long storeCount, double uncommittedBytes) {
+        double neededStoreCount = Math.max(
+                count * averageDelayNanos / PREFERRED_DELAY_NANOS, uncommittedBytes / PREFERRED_UNCOMMITTED_BYTES);
         double neededCount = Math.max(
                 Math.max(count / 2.0, averageCpuPercent / SHRUNK_CPU_PERCENT),
-                Math.min(count * averageDelayNanos / PREFERRED_DELAY_NANOS, (double) storeCount));
+                Math.min(neededStoreCount, (double) storeCount));
         int shrunkCount = Math.max(minCount, (int) Math.ceil(neededCount));
         sparseNanos = shrunkCount < count ? sparseNanos + pollIntervalNanos : 0;
         if (sparseNanos < shrinkDelayNanos) {
