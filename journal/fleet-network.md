@@ -8,3 +8,7 @@ bursts, or TCP's congestion control? Six servers at 500,000 events/s with 64 wri
 ## The second question
 
 Six servers ran at a p99 of 30 ms, and 24 at 259 with the same traffic for each. What does the full size add, and do the same factors matter there?
+
+## The third question
+
+Do 24 servers acknowledge as much as the same machines do as four clusters of six, and four times what six do alone? And which of the poll delays costs the latency?
