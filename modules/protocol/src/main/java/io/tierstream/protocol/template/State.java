@@ -9,6 +9,9 @@ import java.util.Arrays;
 final class State {
     private static final int PROBE_COUNT = 3;
 
+    /** Probes delay the step until their loads complete, whereas the processor predicts that the first of few edges matches. */
+    private static final int MAX_UNPROBED_EDGE_COUNT = 2;
+
     /** A probe uses only the low bits of its byte, which distinguish the letters from each other, and the digits too. */
     private static final int VALUE_COUNT = 32;
 
@@ -17,12 +20,12 @@ final class State {
     /** The offset of each probe from the start of the constants, in one byte each. */
     private final int probeOffsets;
 
-    /** For each probe and value, a bit for each edge whose constant allows that value. Empty if there is one edge. */
+    /** For each probe and value, a bit for each edge whose constant allows that value. Empty without probes. */
     private final int[] edgeMasks;
 
     State(Edge[] edges) {
         this.edges = edges;
-        int probeCount = edges.length == 1 ? 0 : PROBE_COUNT;
+        int probeCount = edges.length <= MAX_UNPROBED_EDGE_COUNT ? 0 : PROBE_COUNT;
         edgeMasks = new int[probeCount * VALUE_COUNT];
         // For each edge, the earlier ones that an input with its constant would still try.
         int[] failingMasks = new int[edges.length];
@@ -39,8 +42,8 @@ final class State {
 
     /** Returns a bit for each edge that may match at {@code index}. The longest constant must fit into the array there. */
     int findCandidates(byte[] input, int index) {
-        if (edges.length == 1) {
-            return 1;
+        if (edges.length <= MAX_UNPROBED_EDGE_COUNT) {
+            return (1 << edges.length) - 1;
         }
         return readProbe(0, input, index) & readProbe(1, input, index) & readProbe(2, input, index);
     }

@@ -208,48 +208,36 @@ public final class TemplateEncoder {
     /** Appends the field at {@code index}, and returns its length, or -1 if there is none of that kind. */
     private int writeField(Edge.Kind kind, int index) {
         if (kind == Edge.Kind.DECIMAL) {
-            return writeDecimal(index);
+            return writeDigits(false, index);
         } else if (kind == Edge.Kind.NONE) {
             return 0;
         } else if (kind == Edge.Kind.HEX) {
-            return writeHex(index);
+            return writeDigits(true, index);
         }
         return kind == Edge.Kind.TEXT ? writeText(index) : -1;
     }
 
-    private int writeDecimal(int index) {
+    private int writeDigits(boolean hex, int index) {
+        byte[] buffer = this.buffer;
         int length = 0;
-        int count;
-        do {
-            long digits = getWord(buffer, index + length) - DECIMAL_BASE;
-            setWord(buffer, symbolIndex + 1 + length, digits);
-            count = countZeroBytes(digits & ~LOW_NIBBLES);
-            length += count;
-        } while (count == Long.BYTES);
-        return finishDigits(length);
-    }
-
-    private int writeHex(int index) {
-        int length = 0;
-        int count;
-        do {
-            long characters = getWord(buffer, index + length);
-            long digits = Words.parseHex(characters);
-            setWord(buffer, symbolIndex + 1 + length, digits);
-            count = countZeroBytes(Words.formatHex(digits) ^ characters);
-            length += count;
-        } while (count == Long.BYTES);
-        return finishDigits(length);
-    }
-
-    /** Writes the length before digits that have left one symbol for it. Returns it, or -1 if it is 0. */
-    private int finishDigits(int length) {
-        if (length >= ESCAPE) {
-            int groupCount = (Integer.SIZE - Integer.numberOfLeadingZeros((length - ESCAPE) | 1) + 2) / 3;
-            System.arraycopy(buffer, symbolIndex + 1, buffer, symbolIndex + 1 + groupCount, length);
+        long others;
+        while ((others = markOthers(hex, getWord(buffer, index + length))) == 0) {
+            length += Long.BYTES;
         }
-        symbolIndex = writeNumber(buffer, symbolIndex, length) + length;
+        length += countZeroBytes(others);
+        int digitsIndex = writeNumber(buffer, symbolIndex, length);
+        int offset = 0;
+        do {
+            long characters = getWord(buffer, index + offset);
+            setWord(buffer, digitsIndex + offset, hex ? Words.parseHex(characters) : characters - DECIMAL_BASE);
+            offset += Long.BYTES;
+        } while (Integer.compareUnsigned(offset, length) < 0);
+        symbolIndex = digitsIndex + length;
         return length == 0 ? -1 : length;
+    }
+
+    private static long markOthers(boolean hex, long characters) {
+        return hex ? Words.markFirstNonHex(characters) : (characters - DECIMAL_BASE) & ~LOW_NIBBLES;
     }
 
     private int writeText(int index) {
@@ -257,15 +245,17 @@ public final class TemplateEncoder {
         while (true) {
             long word = getWord(buffer, index + length);
             setWord(text, textLength + length, word);
-            int count = countZeroBytes(Words.markFirst(word, '"') | Words.markFirst(word, '\\'));
-            length += count;
-            if (count < Long.BYTES) {
-                if (buffer[index + length] == '"') {
-                    break;
-                }
-                text[textLength + length + 1] = buffer[index + length + 1];
-                length += 2;
+            long marks = Words.markFirst(word, '"') | Words.markFirst(word, '\\');
+            if (marks == 0) {
+                length += Long.BYTES;
+                continue;
             }
+            length += countZeroBytes(marks);
+            if (buffer[index + length] == '"') {
+                break;
+            }
+            text[textLength + length + 1] = buffer[index + length + 1];
+            length += 2;
         }
         symbolIndex = writeNumber(buffer, symbolIndex, length);
         textLength += length;

@@ -42,6 +42,16 @@ public final class Words {
         return (difference - ONES) & ~difference & (ONES << 7);
     }
 
+    /** Returns a word whose first nonzero byte is the first of {@code word} that is no lowercase hexadecimal digit. */
+    static long markFirstNonHex(long word) {
+        return (word | ~(markRange(word, '0', '9') | markRange(word, 'a', 'f'))) & (ONES << 7);
+    }
+
+    /** Sets the high bit of each byte in [{@code min}, {@code max}], up to the first byte that is not ASCII. */
+    private static long markRange(long word, char min, char max) {
+        return (word + ONES * (0x80 - min)) & ~(word + ONES * (0x7f - max));
+    }
+
     /** Returns the value of each hexadecimal digit, and some value below 16 for any other byte. */
     public static long parseHex(long characters) {
         return ((characters & LOW_NIBBLES) + ((characters >>> 6) & ONES) * 9) & LOW_NIBBLES;
