@@ -1,6 +1,5 @@
 package io.tierstream.client;
 
-import io.tierstream.client.reader.ListCursor;
 import java.time.Duration;
 import java.util.List;
 
@@ -27,7 +26,7 @@ public interface EventReader extends AutoCloseable {
      * only the values that the caller asks for. All events of the cursor count as returned.
      */
     default EventCursor pollCursor(Duration timeout) {
-        return new ListCursor(List.of(poll(timeout)));
+        return new ListCursor(poll(timeout));
     }
 
     /** Returns whether {@link #poll} has returned every event that the reader's options select. */

@@ -3,7 +3,7 @@ package io.tierstream.client;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.latest.LatestReader;
 import io.tierstream.client.reader.EventBatch;
-import io.tierstream.client.reader.ListCursor;
+import io.tierstream.client.reader.EncodedEventCursor;
 import io.tierstream.client.reader.StreamReader;
 import io.tierstream.client.reader.UntieredReader;
 import io.tierstream.protocol.model.ErrorCode;
@@ -91,15 +91,16 @@ final class QueuedEventReader implements ResumableReader, StreamReader.Listener 
     @Override
     public List<Event> poll(Duration timeout) {
         cursorPolled = false;
-        List<Event> events = new ArrayList<>();
-        pollLists(timeout).forEach(events::addAll);
-        return events;
+        return joinBatches(pollBatches(timeout));
     }
 
     @Override
     public EventCursor pollCursor(Duration timeout) {
         cursorPolled = true;
-        return new ListCursor(pollLists(timeout));
+        List<EventBatch> polledBatches = pollBatches(timeout);
+        return polledBatches.stream().allMatch(EventBatch::isEncoded)
+                ? new EncodedEventCursor(polledBatches)
+                : new ListCursor(joinBatches(polledBatches));
     }
 
     @Override
@@ -107,7 +108,13 @@ final class QueuedEventReader implements ResumableReader, StreamReader.Listener 
         return cursorPolled;
     }
 
-    private List<List<Event>> pollLists(Duration timeout) {
+    private static List<Event> joinBatches(List<EventBatch> polledBatches) {
+        List<Event> events = new ArrayList<>();
+        polledBatches.forEach(batch -> events.addAll(batch.events()));
+        return events;
+    }
+
+    private List<EventBatch> pollBatches(Duration timeout) {
         if (timeout.compareTo(Duration.ZERO) > 0) {
             loop.checkMayBlock();
         }
@@ -123,7 +130,7 @@ final class QueuedEventReader implements ResumableReader, StreamReader.Listener 
             }
             releaseActions.forEach(Runnable::run);
         });
-        return polledBatches.stream().map(EventBatch::events).toList();
+        return polledBatches;
     }
 
     /** Runs on the loop after the release of every polled batch. */

@@ -20,6 +20,7 @@ import io.tierstream.protocol.netty.NettyServer;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -347,6 +348,18 @@ class TierstreamClientTest {
 
         assertThat(events).extracting(event -> (int) event.value()[0]).containsExactly(0, 1, 2, 3, 4, 5, 6, 7);
         assertThat(reader.getCut().getOffsets()).containsEntry(events.get(7).segmentId(), 8L);
+    }
+
+    @Test
+    void lendsTheEventsOfAnyReaderThroughACursor() {
+        EventCursor cursor = new ListCursor(List.of(new Event(null, VALUE, List.of(), 1, 2, 3, 4)));
+
+        assertThat(cursor.advance()).isTrue();
+        assertThat(cursor.getKey()).isNull();
+        assertThat(cursor.getValue()).isEqualTo(ByteBuffer.wrap(VALUE));
+        assertThat(List.of(cursor.getEventTimeMicros(), cursor.getAppendTimeMicros())).containsExactly(1L, 2L);
+        assertThat(cursor.advance()).isFalse();
+        assertThatThrownBy(cursor::toEvent).isInstanceOf(IllegalStateException.class);
     }
 
     @Test

@@ -8,6 +8,11 @@ import io.tierstream.protocol.template.Words;
 final class JsonBuffer {
     static final int DEFAULT_CAPACITY = 16 << 10;
 
+    /** The least number with more digits than a word has bytes. */
+    private static final long WORD_LIMIT = 100_000_000;
+
+    private static final long ZERO_CHARACTERS = 0x3030_3030_3030_3030L;
+
     private final byte[] bytes;
 
     private int length;
@@ -34,7 +39,7 @@ final class JsonBuffer {
     }
 
     JsonBuffer(int capacity) {
-        bytes = new byte[capacity];
+        bytes = new byte[capacity + Long.BYTES];
     }
 
     byte[] getBytes() {
@@ -78,25 +83,36 @@ final class JsonBuffer {
         return Words.formatHex(Long.reverseBytes(Long.expand(value, Words.LOW_NIBBLES)));
     }
 
-    /** Appends {@code value} divided by ten to the power of {@code fractionDigitCount}, with that many fraction digits. */
+    /** Appends {@code value} divided by ten to the power of {@code fractionDigitCount}, with that many fraction digits, at most 7. */
     JsonBuffer appendDecimal(long value, int fractionDigitCount) {
         if (value < 0) {
             appendCharacter('-');
         }
-        long remaining = Math.abs(value);
-        int digitCount = 1;
-        for (long limit = 10; limit <= remaining; limit *= 10) {
-            digitCount++;
-        }
-        digitCount = Math.max(digitCount, fractionDigitCount + 1);
-        length += digitCount + Integer.signum(fractionDigitCount);
-        int index = length;
-        for (int digitIndex = 0; digitIndex < digitCount; digitIndex++, remaining /= 10) {
-            if (digitIndex == fractionDigitCount && digitIndex > 0) {
-                bytes[--index] = '.';
-            }
-            bytes[--index] = (byte) ('0' + remaining % 10);
+        appendDigits(Math.abs(value), fractionDigitCount + 1);
+        if (fractionDigitCount > 0) {
+            int pointIndex = length++ - fractionDigitCount;
+            Words.setWord(bytes, pointIndex, Words.getWord(bytes, pointIndex) << Byte.SIZE | '.');
         }
         return this;
+    }
+
+    /** Appends at least {@code minDigitCount} digits, which is at most 8. */
+    private void appendDigits(long number, int minDigitCount) {
+        if (number >= WORD_LIMIT) {
+            appendDigits(number / WORD_LIMIT, 1);
+        }
+        long digits = splitDigits(number % WORD_LIMIT);
+        int zeroCount = number >= WORD_LIMIT ? 0 : Math.min(Words.countZeroBytes(digits), Long.BYTES - minDigitCount);
+        Words.setWord(bytes, length, (digits | ZERO_CHARACTERS) >>> (Byte.SIZE * zeroCount));
+        length += Long.BYTES - zeroCount;
+    }
+
+    /** Returns the eight digits of {@code number} in one byte each. Each multiplication and shift divides all lanes of the word. */
+    private static long splitDigits(long number) {
+        long halves = number / 10_000 | (number % 10_000) << Integer.SIZE;
+        long hundreds = ((halves * 10_486) >>> 20) & 0x7f_0000_007fL;
+        long quarters = hundreds | (halves - 100 * hundreds) << Short.SIZE;
+        long tens = ((quarters * 103) >>> 10) & 0x000f_000f_000f_000fL;
+        return tens | (quarters - 10 * tens) << Byte.SIZE;
     }
 }

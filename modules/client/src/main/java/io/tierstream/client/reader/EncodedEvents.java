@@ -16,7 +16,7 @@ import java.util.RandomAccess;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Events that are still the records of a push, with packed values. Each {@link #get} decodes one, and a {@link ListCursor} reads them
+ * Events that are still the records of a push, with packed values. Each {@link #get} decodes one, and an {@link EncodedEventCursor} reads them
  * in place. Only its {@link DecodedBlocks} changes it, before anyone else has it.
  */
 final class EncodedEvents extends AbstractList<Event> implements RandomAccess {

@@ -13,4 +13,9 @@ import java.util.List;
 public record EventBatch(List<Event> events, long byteCount, Runnable releaseAction) {
     /** An estimate of the memory that an event occupies besides its key, headers and value. */
     static final int EVENT_OVERHEAD_BYTES = 96;
+
+    /** Returns whether an {@link EncodedEventCursor} can read the events. */
+    public boolean isEncoded() {
+        return events instanceof EncodedEvents;
+    }
 }

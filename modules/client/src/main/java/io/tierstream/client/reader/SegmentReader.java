@@ -46,7 +46,7 @@ public final class SegmentReader {
     public interface Listener {
         void onEvents(EventBatch batch);
 
-        /** Returns whether pushed events should stay encoded for a {@link ListCursor}. Each access to their list then decodes one. */
+        /** Returns whether pushed events should stay encoded for an {@link EncodedEventCursor}. Each access to their list then decodes one. */
         default boolean prefersEncodedEvents() {
             return false;
         }

@@ -9,49 +9,47 @@ import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link EventCursor} over consecutive lists of events. It reads {@link EncodedEvents} in place. */
-public final class ListCursor implements EventCursor {
+/** The {@link EventCursor} that reads {@link EncodedEvents} in place. */
+public final class EncodedEventCursor implements EventCursor {
     private static final ByteBuffer EMPTY_BUFFER = ByteBuffer.allocate(0);
 
-    private final Iterator<List<Event>> remainingLists;
+    private final Iterator<EventBatch> remainingBatches;
     private final EventRecord.Cursor record = new EventRecord.Cursor();
-    private List<Event> events = List.of();
-    private int eventIndex;
 
-    /** {@link #events}, if they are encoded. The next three buffers then share their array. */
-    private @Nullable EncodedEvents encoded;
+    /** Null before the first event and after the last. The next three buffers share its array. */
+    private @Nullable EncodedEvents events;
 
     private ByteBuffer records = EMPTY_BUFFER;
     private ByteBuffer keyView = EMPTY_BUFFER;
     private ByteBuffer valueView = EMPTY_BUFFER;
     private ByteBuffer decodedValue = EMPTY_BUFFER;
+    private int eventIndex;
 
-    public ListCursor(List<List<Event>> lists) {
-        remainingLists = lists.iterator();
+    /** Each batch must be {@linkplain EventBatch#isEncoded encoded}. */
+    public EncodedEventCursor(List<EventBatch> batches) {
+        remainingBatches = batches.iterator();
     }
 
     @Override
     public boolean advance() {
-        eventIndex++;
-        while (eventIndex >= events.size()) {
-            if (!remainingLists.hasNext()) {
-                startList(List.of());
+        if (events == null || ++eventIndex == events.size()) {
+            if (!remainingBatches.hasNext()) {
+                events = null;
                 return false;
             }
-            startList(remainingLists.next());
+            events = (EncodedEvents) remainingBatches.next().events();
+            eventIndex = 0;
+            records = ByteBuffer.wrap(events.getArray());
+            keyView = records.duplicate();
+            valueView = records.duplicate();
         }
-        if (encoded != null) {
-            record.readRecord(records, encoded.getRecordIndex(eventIndex));
-        }
+        record.readRecord(records, events.getRecordIndex(eventIndex));
         return true;
     }
 
     @Override
     public @Nullable ByteBuffer getKey() {
-        if (encoded == null) {
-            return wrapArray(toEvent().key());
-        }
-        int keyIndex = EventRecord.getKeyIndex(encoded.getRecordIndex(eventIndex));
+        int keyIndex = EventRecord.getKeyIndex(requireEvents().getRecordIndex(eventIndex));
         return record.isKeyNull()
                 ? null
                 : keyView.limit(keyIndex + record.getKeyLength()).position(keyIndex);
@@ -59,10 +57,9 @@ public final class ListCursor implements EventCursor {
 
     @Override
     public @Nullable ByteBuffer getValue() {
-        if (encoded == null) {
-            return wrapArray(toEvent().value());
-        } else if (record.isValuePacked()) {
-            return decodeValue(encoded);
+        EncodedEvents source = requireEvents();
+        if (record.isValuePacked()) {
+            return decodeValue(source);
         }
         return record.isValueNull()
                 ? null
@@ -71,31 +68,25 @@ public final class ListCursor implements EventCursor {
 
     @Override
     public long getEventTimeMicros() {
-        return encoded == null ? toEvent().eventTimeMicros() : record.getEventTimeMicros();
+        requireEvents();
+        return record.getEventTimeMicros();
     }
 
     @Override
     public long getAppendTimeMicros() {
-        return encoded == null ? toEvent().appendTimeMicros() : encoded.getAppendTimeMicros(eventIndex);
+        return requireEvents().getAppendTimeMicros(eventIndex);
     }
 
     @Override
     public Event toEvent() {
-        if (events.isEmpty()) {
-            throw new IllegalStateException("the cursor is at no event, since advance() has not returned true");
-        }
-        return events.get(eventIndex);
+        return requireEvents().get(eventIndex);
     }
 
-    private void startList(List<Event> list) {
-        events = list;
-        eventIndex = 0;
-        encoded = list instanceof EncodedEvents encodedList ? encodedList : null;
-        if (encoded != null) {
-            records = ByteBuffer.wrap(encoded.getArray());
-            keyView = records.duplicate();
-            valueView = records.duplicate();
+    private EncodedEvents requireEvents() {
+        if (events == null) {
+            throw new IllegalStateException("the cursor is at no event, since advance() has not returned true");
         }
+        return events;
     }
 
     private ByteBuffer decodeValue(EncodedEvents source) {
@@ -110,9 +101,5 @@ public final class ListCursor implements EventCursor {
                     source.getDictionary(PackedValue.getSlot(input, index)), input, index, decodedValue.array(), 0);
             return decodedValue.limit(length).position(0);
         }
-    }
-
-    private static @Nullable ByteBuffer wrapArray(byte @Nullable [] array) {
-        return array == null ? null : ByteBuffer.wrap(array);
     }
 }

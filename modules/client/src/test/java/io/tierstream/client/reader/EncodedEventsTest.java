@@ -1,5 +1,6 @@
 package io.tierstream.client.reader;
 
+import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -25,8 +26,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each test runs on encoded events and on decoded ones. */
-class ListCursorTest {
+class EncodedEventsTest {
     private static final long SEGMENT_ID = 7;
     private static final long APPEND_TIME_MICROS = 99;
     private static final Bytes DICTIONARY = Templates.serialize(List.of(
@@ -39,12 +39,10 @@ class ListCursorTest {
             createEvent(3, "a", null, List.of()),
             createEvent(4, "a2", "plain", List.of()));
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void readsEveryFieldAfterThePushIsReleased(boolean deferred) {
-        List<Event> events =
-                decodePush(createPush(), ReaderOptions.DEFAULT, deferred).getEvents();
-        EventCursor cursor = new ListCursor(List.of(events, List.of(), events));
+    @Test
+    void readsEveryFieldAfterThePushIsReleased() {
+        var batch = new EventBatch(decodePush(createPush(), ReaderOptions.DEFAULT, true).getEvents(), 0, () -> {});
+        EventCursor cursor = new EncodedEventCursor(List.of(batch, batch));
 
         assertThatIllegalStateException().isThrownBy(cursor::getKey);
         for (int index = 0; index < 2 * EVENTS.size(); index++) {
