@@ -2,8 +2,8 @@ package io.tierstream.client;
 
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.latest.LatestReader;
-import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.EncodedEventCursor;
+import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.StreamReader;
 import io.tierstream.client.reader.UntieredReader;
 import io.tierstream.protocol.model.ErrorCode;

@@ -357,7 +357,8 @@ class TierstreamClientTest {
         assertThat(cursor.advance()).isTrue();
         assertThat(cursor.getKey()).isNull();
         assertThat(cursor.getValue()).isEqualTo(ByteBuffer.wrap(VALUE));
-        assertThat(List.of(cursor.getEventTimeMicros(), cursor.getAppendTimeMicros())).containsExactly(1L, 2L);
+        assertThat(List.of(cursor.getEventTimeMicros(), cursor.getAppendTimeMicros()))
+                .containsExactly(1L, 2L);
         assertThat(cursor.advance()).isFalse();
         assertThatThrownBy(cursor::toEvent).isInstanceOf(IllegalStateException.class);
     }

@@ -13,7 +13,8 @@ import java.util.Set;
  */
 final class PackageAssignment implements SliceAssignment {
     /** The package-private classes that belong to the public types. */
-    private static final Set<String> API_SUPPORT_CLASSES = Set.of("AppendFuture", "CutText", "ListCursor", "OptionChecks");
+    private static final Set<String> API_SUPPORT_CLASSES =
+            Set.of("AppendFuture", "CutText", "ListCursor", "OptionChecks");
 
     @Override
     public SliceIdentifier getIdentifierOf(JavaClass javaClass) {

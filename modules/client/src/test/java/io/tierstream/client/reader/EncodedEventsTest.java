@@ -1,6 +1,5 @@
 package io.tierstream.client.reader;
 
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -23,6 +22,7 @@ import io.tierstream.protocol.template.Templates;
 import io.tierstream.protocol.template.Transition;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,7 +41,8 @@ class EncodedEventsTest {
 
     @Test
     void readsEveryFieldAfterThePushIsReleased() {
-        var batch = new EventBatch(decodePush(createPush(), ReaderOptions.DEFAULT, true).getEvents(), 0, () -> {});
+        var batch = new EventBatch(
+                decodePush(createPush(), ReaderOptions.DEFAULT, true).getEvents(), 0, () -> {});
         EventCursor cursor = new EncodedEventCursor(List.of(batch, batch));
 
         assertThatIllegalStateException().isThrownBy(cursor::getKey);
