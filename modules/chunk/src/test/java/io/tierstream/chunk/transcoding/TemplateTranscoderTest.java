@@ -41,7 +41,7 @@ class TemplateTranscoderTest {
         int refusedCount = 0;
         int comparedCount = 0;
         try (var compressor = new SequenceCompressor()) {
-            for (int trial = 0; trial < 1500; trial++) {
+            for (int trial = 0; trial < 2000; trial++) {
                 List<Row> rows = generateRows(trial % 10 == 0 ? 240 << 10 : 1 << random.nextInt(15));
                 byte[] prefix = new byte[random.nextInt(200) + PADDING_BYTES];
                 random.nextBytes(prefix);
