@@ -29,7 +29,9 @@ import io.tierstream.protocol.runtime.Service;
 import io.tierstream.store.config.HistoryConfig;
 import io.tierstream.testkit.Latency;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -121,6 +123,23 @@ class TieringTest extends StoreFixture {
                         .sum())
                 .isEqualTo(3008);
         assertThat(bucket.getPutCount()).isGreaterThan(bucket.getKeys().size());
+    }
+
+    @Test
+    void anEncodedWindowIsChargedOnlyTheMemoryOfItsChunks() {
+        Set<String> chunkKeys = new HashSet<>();
+        bucket.setUploadRefusal(key -> {
+            if (key.startsWith("data/")) {
+                chunkKeys.add(key);
+            }
+            return chunkKeys.contains(key);
+        });
+        long windowCountInMemory = CONFIG.memoryBytes() / 2 / (CONFIG.windowBytes() * 3 / 4) + 1;
+
+        appendEvents(connect().openWriter(SESSION), 0, 5000);
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat((long) chunkKeys.size()).isGreaterThan(windowCountInMemory);
     }
 
     @Test

@@ -66,7 +66,6 @@ public final class Tierer {
 
     private boolean flushingIndex;
     private int uploadingRunCount;
-    private long uploadingBytes;
     private boolean compressible;
     private @Nullable Timer ageTimer;
     private @Nullable Timer backlogTimer;
@@ -185,6 +184,7 @@ public final class Tierer {
     private void startUploads() {
         while (firstManifest.isDone() && !queuedWindows.isEmpty() && uploads.size() < uploadLimit) {
             long byteCount = queuedWindows.getFirst().getBlockBytes();
+            long uploadingBytes = uploads.stream().mapToLong(WindowUpload::getMemoryBytes).sum();
             if (uploadingBytes > 0
                     && uploadingBytes + byteCount > context.budget().getMemoryBytes()) {
                 return;
@@ -194,9 +194,8 @@ public final class Tierer {
             }
             uploadingRunCount += queuedWindows.getFirst().getRunCount();
             var upload = new WindowUpload(
-                    context, target, catalog.getUploadFence(), queuedWindows.removeFirst(), this::commitUploads);
+                    context, target, catalog.getUploadFence(), queuedWindows.removeFirst(), this::startUploads, this::commitUploads);
             uploads.addLast(upload);
-            uploadingBytes += byteCount;
             upload.loadEntries();
         }
     }
@@ -236,7 +235,6 @@ public final class Tierer {
 
     /** A complete upload holds no memory, so one slow request does not stop the windows behind it from uploading. */
     private void commitUploads(WindowUpload completed) {
-        uploadingBytes -= completed.getBlockBytes();
         compressible = completed.getStoredBytes() < completed.getWindowBytes() / 2;
         while (!uploads.isEmpty() && uploads.getFirst().isComplete()) {
             WindowUpload upload = uploads.removeFirst();

@@ -45,6 +45,7 @@ final class WindowUpload {
     private final UploadFence fence;
     private final Window window;
     private final Consumer<WindowUpload> completionCallback;
+    private final Runnable encodingCallback;
     private final List<SegmentSlice> slices = new ArrayList<>();
     private final List<Chunk> unsentChunks = new ArrayList<>();
 
@@ -73,12 +74,14 @@ final class WindowUpload {
             TieringTarget target,
             UploadFence fence,
             Window window,
+            Runnable encodingCallback,
             Consumer<WindowUpload> completionCallback) {
         this.context = context;
         this.loader = new EntryLoader(context.log());
         this.target = target;
         this.fence = fence;
         this.window = window;
+        this.encodingCallback = encodingCallback;
         this.completionCallback = completionCallback;
     }
 
@@ -86,8 +89,12 @@ final class WindowUpload {
         return window.getByteCount();
     }
 
-    long getBlockBytes() {
-        return window.getBlockBytes();
+    /** Returns the size of the entries until they are encoded, and then that of the chunks until they are confirmed. */
+    long getMemoryBytes() {
+        if (complete) {
+            return 0;
+        }
+        return storedBytes == 0 ? window.getBlockBytes() : storedBytes;
     }
 
     int getRunCount() {
@@ -207,6 +214,9 @@ final class WindowUpload {
             }
         }
         startPutsWithNewKeys();
+        if (!cancelled) {
+            encodingCallback.run();
+        }
     }
 
     /** A chunk whose bucket is slow is also sent to another. The first answer counts, and the other object is an orphan. */
