@@ -29,12 +29,12 @@ final class PageCompressor implements AutoCloseable {
     private static final int MIN_ROWS_PAGE_BYTES = 16 << 10;
 
     // A trial compresses a page with each parser, and the best one compresses the following pages.
-    // The next trial comes early if the compression ratio changes by the factor below.
+    // The next trial comes early if the compression ratio changes by the factor below, or with the first page that can be transcoded.
     private static final int MIN_PAGES_PER_TRIAL = 32;
     private static final int MAX_PAGES_PER_TRIAL = 1024;
     private static final double RATIO_CHANGE_FACTOR = 1.4;
 
-    /** Transcoding takes less than half of the time of any other parser, for which it may store this much more. */
+    /** Transcoding needs neither decoding nor a search, and the sizes of two parsers differ by about this much from page to page. */
     private static final double MAX_TRANSCODING_FACTOR = 1.005;
 
     private final ByteBuf matchless = Unpooled.buffer(0);
@@ -120,15 +120,16 @@ final class PageCompressor implements AutoCloseable {
             return tryCompress(input);
         }
         int pageLength = input.writerIndex() + payload.length();
-        boolean changed =
-                ratioChanged || (!trialHadTemplates && payload.values().isAnyPacked());
-        boolean trial = ++pageCountSinceTrial >= (changed ? MIN_PAGES_PER_TRIAL : MAX_PAGES_PER_TRIAL);
-        PageSequences sequences = trial || transcodingPreferred ? payload.transcodeValues(input, transcoder) : null;
+        boolean trial = ++pageCountSinceTrial >= (ratioChanged ? MIN_PAGES_PER_TRIAL : MAX_PAGES_PER_TRIAL);
+        PageSequences sequences =
+                trial || transcodingPreferred || !trialHadTemplates ? payload.transcodeValues(input, transcoder) : null;
+        trial |= sequences != null && !trialHadTemplates;
         ByteBuf result = sequences == null ? null : compressSequences(sequences, pageLength);
         if (trial || result == null) {
             payload.unpackTo(input);
             if (trial) {
-                runTrial(input, result == null ? 0 : result.writerIndex());
+                trialHadTemplates = sequences != null;
+                runTrial(input, result == null ? Integer.MAX_VALUE : result.writerIndex());
             }
             result = sequences != null && result != null && transcodingPreferred
                     ? Objects.requireNonNull(compressSequences(sequences, pageLength))
@@ -140,7 +141,6 @@ final class PageCompressor implements AutoCloseable {
         return selectIfSmaller(result, pageLength);
     }
 
-    /** {@code transcodedLength} is 0 if the page cannot be transcoded. */
     private void runTrial(ByteBuf input, int transcodedLength) {
         int bestLength = Integer.MAX_VALUE;
         for (Parser parser : Parser.values()) {
@@ -150,8 +150,7 @@ final class PageCompressor implements AutoCloseable {
                 preferredParser = parser;
             }
         }
-        trialHadTemplates = transcodedLength > 0;
-        transcodingPreferred = trialHadTemplates && transcodedLength <= bestLength * MAX_TRANSCODING_FACTOR;
+        transcodingPreferred = transcodedLength <= bestLength * MAX_TRANSCODING_FACTOR;
         pageCountSinceTrial = 0;
     }
 
