@@ -7,8 +7,9 @@ import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.template.Trace;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,24 +26,35 @@ final class EventValues implements AutoCloseable {
 
     private static final int NULL_LENGTH = -1;
     private static final int NOT_PACKED = -1;
+    private static final SliceInput NO_INPUT = new SliceInput("", 0);
+
+    // The fields of an event. The frame length is 0 unless the value claims to be a frame of templates.
+    private static final int PLAIN_LENGTH = 0;
+    private static final int PACKED_INDEX = 1;
+    private static final int TEMPLATE_FRAME_LENGTH = 2;
+    private static final int DICTIONARY_NUMBER = 3;
+    private static final int FIELD_COUNT = 4;
 
     private final PackedValue.Decompressor decompressor = PackedValue.openDecompressor();
 
     private byte[] packedValues = {};
 
-    // Indexed by event, in append order.
-    private BlockBuffer[] buffers = {};
+    /** Those of the packed values, with an element for each change of the dictionary. */
+    private final List<Bytes> dictionaries = new ArrayList<>();
+
+    private SliceInput input = NO_INPUT;
+
+    // Indexed by event, in append order. They hold no references, whose stores would cost a memory barrier each.
+    private int[] blockNumbers = {};
     private int[] byteIndexes = {};
-    private int[] packedIndexes = {};
-    private int[] plainLengths = {};
-    private int[] templateFrameLengths = {};
-    private Bytes[] dictionaries = {};
+
+    /** The fields that a row needs are together, since rows are read in another order. */
+    private int[] fields = {};
 
     /** The index of each row's event. */
     private int[] eventIndexes = {};
 
     private int rowCount;
-    private int usedCount;
     private int packedBytes;
 
     /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
@@ -50,50 +62,54 @@ final class EventValues implements AutoCloseable {
     private int prefetchedSum;
 
     /** The caller fills {@code rowOrder} with event indexes before it reads rows. */
-    void startSlice(SliceInput input, int[] rowOrder) {
-        if (buffers.length < rowOrder.length) {
-            buffers = new BlockBuffer[rowOrder.length];
+    void startSlice(SliceInput newInput, int[] rowOrder) {
+        if (blockNumbers.length < rowOrder.length) {
+            blockNumbers = new int[rowOrder.length];
             byteIndexes = new int[rowOrder.length];
-            packedIndexes = new int[rowOrder.length];
-            plainLengths = new int[rowOrder.length];
-            templateFrameLengths = new int[rowOrder.length];
-            dictionaries = new Bytes[rowOrder.length];
+            fields = new int[FIELD_COUNT * rowOrder.length];
         }
+        input = newInput;
+        dictionaries.clear();
         eventIndexes = rowOrder;
         rowCount = input.getEventCount();
-        usedCount = Math.max(usedCount, rowCount);
         packedBytes = 0;
         if (packedValues.length < input.getPackedBlockBytes() + PREFETCHED_FRAME_BYTES) {
             packedValues = new byte[input.getPackedBlockBytes() / 4 * 5 + 2 * PREFETCHED_FRAME_BYTES];
         }
     }
 
-    void setValue(int eventIndex, BlockBuffer buffer, EventRecord.Cursor record) {
+    @SuppressWarnings("ReferenceEquality") // An equal dictionary in another object only lengthens the list.
+    void setValue(int eventIndex, int blockNumber, EventRecord.Cursor record) {
         int valueIndex = record.getValueIndex();
         int storedLength = record.getEndIndex() - valueIndex;
-        buffers[eventIndex] = buffer;
+        int fieldIndex = FIELD_COUNT * eventIndex;
+        blockNumbers[eventIndex] = blockNumber;
         byteIndexes[eventIndex] = valueIndex;
-        if (record.isValuePacked()) {
-            ByteBuf view = buffer.getFlatView();
-            buffer.getView().get(valueIndex, packedValues, packedBytes, storedLength);
-            packedIndexes[eventIndex] = packedBytes;
-            packedBytes += storedLength;
-            plainLengths[eventIndex] = PackedValue.getPlainLength(view, valueIndex);
-            dictionaries[eventIndex] = buffer.getDictionary(PackedValue.getSlot(view, valueIndex));
-            templateFrameLengths[eventIndex] =
-                    PackedValue.isTemplateFrame(view, valueIndex) ? PackedValue.getFrameLength(view, valueIndex) : 0;
-        } else {
-            packedIndexes[eventIndex] = NOT_PACKED;
-            plainLengths[eventIndex] = record.isValueNull() ? NULL_LENGTH : storedLength;
-            templateFrameLengths[eventIndex] = 0;
+        if (!record.isValuePacked()) {
+            fields[fieldIndex + PLAIN_LENGTH] = record.isValueNull() ? NULL_LENGTH : storedLength;
+            fields[fieldIndex + PACKED_INDEX] = NOT_PACKED;
+            fields[fieldIndex + TEMPLATE_FRAME_LENGTH] = 0;
+            return;
         }
+        BlockBuffer buffer = input.getBuffer(blockNumber);
+        ByteBuf view = buffer.getFlatView();
+        Bytes dictionary = buffer.getDictionary(PackedValue.getSlot(view, valueIndex));
+        if (dictionaries.isEmpty() || dictionaries.get(dictionaries.size() - 1) != dictionary) {
+            dictionaries.add(dictionary);
+        }
+        fields[fieldIndex + PLAIN_LENGTH] = PackedValue.getPlainLength(view, valueIndex);
+        fields[fieldIndex + PACKED_INDEX] = packedBytes;
+        fields[fieldIndex + TEMPLATE_FRAME_LENGTH] =
+                PackedValue.isTemplateFrame(view, valueIndex) ? PackedValue.getFrameLength(view, valueIndex) : 0;
+        fields[fieldIndex + DICTIONARY_NUMBER] = dictionaries.size() - 1;
+        buffer.getView().get(valueIndex, packedValues, packedBytes, storedLength);
+        packedBytes += storedLength;
     }
 
     /** Drops the references to the input's buffers. */
     void forgetInput() {
-        Arrays.fill(buffers, 0, usedCount, null);
-        Arrays.fill(dictionaries, 0, usedCount, null);
-        usedCount = 0;
+        input = NO_INPUT;
+        dictionaries.clear();
     }
 
     int getBufferBytes() {
@@ -105,17 +121,17 @@ final class EventValues implements AutoCloseable {
     }
 
     boolean isNull(int rowIndex) {
-        return plainLengths[eventIndexes[rowIndex]] < 0;
+        return getField(rowIndex, PLAIN_LENGTH) < 0;
     }
 
     /** Returns the plain length, which is 0 for null. */
     int getLength(int rowIndex) {
-        return Math.max(0, plainLengths[eventIndexes[rowIndex]]);
+        return Math.max(0, getField(rowIndex, PLAIN_LENGTH));
     }
 
     /** Returns the buffer of the row's record. */
     ByteBuffer getView(int rowIndex) {
-        return buffers[eventIndexes[rowIndex]].getView();
+        return input.getBuffer(blockNumbers[eventIndexes[rowIndex]]).getView();
     }
 
     /** Returns the index of the value in {@link #getView}, at which the record's headers end. */
@@ -126,13 +142,13 @@ final class EventValues implements AutoCloseable {
     /** Makes the values of {@code rows} null, or restores them if they were dropped before. */
     void toggleDropped(BitSet rows) {
         rows.stream()
-                .map(rowIndex -> eventIndexes[rowIndex])
-                .forEach(eventIndex -> plainLengths[eventIndex] = -2 - plainLengths[eventIndex]);
+                .map(rowIndex -> FIELD_COUNT * eventIndexes[rowIndex] + PLAIN_LENGTH)
+                .forEach(fieldIndex -> fields[fieldIndex] = -2 - fields[fieldIndex]);
     }
 
     /** The row must be packed. */
     Bytes getDictionary(int rowIndex) {
-        return dictionaries[eventIndexes[rowIndex]];
+        return dictionaries.get(getField(rowIndex, DICTIONARY_NUMBER));
     }
 
     /** Returns whether a writer has found any value compressible. */
@@ -147,14 +163,13 @@ final class EventValues implements AutoCloseable {
      */
     @Nullable
     Trace copyValue(int rowIndex, byte[] output, int outputIndex) {
-        int eventIndex = eventIndexes[rowIndex];
-        if (packedIndexes[eventIndex] == NOT_PACKED) {
+        if (getField(rowIndex, PACKED_INDEX) == NOT_PACKED) {
             prefetchRows(rowIndex);
-            buffers[eventIndex].getView().get(byteIndexes[eventIndex], output, outputIndex, getLength(rowIndex));
+            getView(rowIndex).get(getByteIndex(rowIndex), output, outputIndex, getLength(rowIndex));
             return null;
         }
         decompressor.decodeValue(
-                dictionaries[eventIndex], packedValues, packedIndexes[eventIndex], output, outputIndex);
+                getDictionary(rowIndex), packedValues, getField(rowIndex, PACKED_INDEX), output, outputIndex);
         return decompressor.getTrace().getStepCount() == 0 ? null : decompressor.getTrace();
     }
 
@@ -162,12 +177,11 @@ final class EventValues implements AutoCloseable {
     boolean loadTemplateFrames(int startIndex, int endIndex) {
         int sum = 0;
         for (int rowIndex = startIndex; rowIndex < endIndex; rowIndex++) {
-            int eventIndex = eventIndexes[rowIndex];
-            if (templateFrameLengths[eventIndex] > 0) {
+            if (getField(rowIndex, TEMPLATE_FRAME_LENGTH) > 0) {
                 for (int offset = 0; offset < PREFETCHED_FRAME_BYTES; offset += Prefetcher.CACHE_LINE_BYTES) {
-                    sum += packedValues[packedIndexes[eventIndex] + offset];
+                    sum += packedValues[getField(rowIndex, PACKED_INDEX) + offset];
                 }
-            } else if (plainLengths[eventIndex] > 0) {
+            } else if (getField(rowIndex, PLAIN_LENGTH) > 0) {
                 return false;
             }
         }
@@ -177,25 +191,27 @@ final class EventValues implements AutoCloseable {
 
     /** Returns the result of {@link TemplateTranscoder#addRow} for a row that {@link #loadTemplateFrames} has accepted, and that is not empty. */
     boolean transcodeValue(int rowIndex, TemplateTranscoder transcoder) {
-        int eventIndex = eventIndexes[rowIndex];
         return transcoder.addRow(
-                dictionaries[eventIndex],
+                getDictionary(rowIndex),
                 packedValues,
-                packedIndexes[eventIndex] + PackedValue.HEADER_BYTES,
-                templateFrameLengths[eventIndex],
-                plainLengths[eventIndex]);
+                getField(rowIndex, PACKED_INDEX) + PackedValue.HEADER_BYTES,
+                getField(rowIndex, TEMPLATE_FRAME_LENGTH),
+                getField(rowIndex, PLAIN_LENGTH));
     }
 
     /** Copies {@code length} bytes of a value that is not packed, after skipping {@code skippedLength}. */
     void copyPlainBytes(int rowIndex, int skippedLength, int length, ByteBuffer output, int outputIndex) {
         prefetchRows(rowIndex);
-        int eventIndex = eventIndexes[rowIndex];
-        output.put(outputIndex, buffers[eventIndex].getView(), byteIndexes[eventIndex] + skippedLength, length);
+        output.put(outputIndex, getView(rowIndex), getByteIndex(rowIndex) + skippedLength, length);
     }
 
     @Override
     public void close() {
         decompressor.close();
+    }
+
+    private int getField(int rowIndex, int field) {
+        return fields[FIELD_COUNT * eventIndexes[rowIndex] + field];
     }
 
     /**
@@ -208,11 +224,10 @@ final class EventValues implements AutoCloseable {
         }
         int sum = 0;
         for (int rowIndex = startIndex; rowIndex < Math.min(startIndex + Prefetcher.GROUP_SIZE, rowCount); rowIndex++) {
-            int eventIndex = eventIndexes[rowIndex];
-            int length = plainLengths[eventIndex];
-            if (length > 0 && packedIndexes[eventIndex] == NOT_PACKED) {
-                ByteBuffer view = buffers[eventIndex].getView();
-                int index = byteIndexes[eventIndex];
+            int length = getField(rowIndex, PLAIN_LENGTH);
+            if (length > 0 && getField(rowIndex, PACKED_INDEX) == NOT_PACKED) {
+                ByteBuffer view = getView(rowIndex);
+                int index = getByteIndex(rowIndex);
                 sum += view.get(index) + view.get(index + length - 1);
             }
         }

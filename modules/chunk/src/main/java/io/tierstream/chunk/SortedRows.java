@@ -154,7 +154,7 @@ final class SortedRows {
             int endIndex = input.getEndIndex(blockNumber);
             for (int index = input.getRecordsIndex(blockNumber); index < endIndex; index = cursor.getEndIndex()) {
                 appendTimes[eventIndex] = input.getAppendTimeMicros(blockNumber);
-                scanRecord(eventIndex++, buffer, index);
+                scanRecord(eventIndex++, blockNumber, buffer, index);
             }
         }
     }
@@ -174,12 +174,12 @@ final class SortedRows {
         return number;
     }
 
-    private void scanRecord(int eventIndex, BlockBuffer buffer, int recordIndex) {
+    private void scanRecord(int eventIndex, int blockNumber, BlockBuffer buffer, int recordIndex) {
         cursor.readRecord(buffer.getView(), recordIndex);
         keyIds[eventIndex] = cursor.isKeyNull()
                 ? KeyDictionary.NULL_KEY_ID
                 : keys.internKey(buffer.getView(), EventRecord.getKeyIndex(recordIndex), cursor.getKeyLength());
-        values.setValue(eventIndex, buffer, cursor);
+        values.setValue(eventIndex, blockNumber, cursor);
         headersLengths[eventIndex] = cursor.getHeadersLength();
         eventTimes[eventIndex] = cursor.getEventTimeMicros();
         anyHeaders |= cursor.getHeadersLength() > 0;

@@ -1,11 +1,6 @@
 package io.tierstream.chunk.transcoding;
 
-import static io.tierstream.chunk.transcoding.EdgeRun.INTS_PER_STEP;
-import static io.tierstream.chunk.transcoding.EdgeRun.LITERAL_LENGTH;
-import static io.tierstream.chunk.transcoding.EdgeRun.MATCH_LENGTH;
-import static io.tierstream.chunk.transcoding.EdgeRun.SYMBOL_DISTANCE;
 import static io.tierstream.compression.Sequences.MIN_MATCH_BYTES;
-import static io.tierstream.protocol.template.Words.DECIMAL_BASE;
 import static io.tierstream.protocol.template.Words.LOW_NIBBLES;
 import static io.tierstream.protocol.template.Words.countZeroBytes;
 import static io.tierstream.protocol.template.Words.getWord;
@@ -17,15 +12,20 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.template.Edge;
 import io.tierstream.protocol.template.TemplateEncoder;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the untrusted frames of {@link TemplateEncoder} that are a page's rows to zstd's sequences and literals, without writing the plain
- * values. Each {@link EdgeRun} is compared with its last occurrence in the page, symbol by symbol. Not thread-safe.
+ * values. A step repeats the page's last step with the same edge, except for the digits from the first that differs.
+ *
+ * <p>Most steps have the choice and the length of that one. So one short loop follows the {@link Cell}s of the earlier steps, and only a step
+ * that contradicts them is parsed. Not thread-safe.
  */
 public final class TemplateTranscoder {
     /** The bytes after a prefix or a frame that must be within its array. */
-    public static final int PADDING_BYTES = PageSequences.SHORT_FIELD_BYTES;
+    public static final int PADDING_BYTES = Long.BYTES;
 
     private static final int ESCAPE = 15;
 
@@ -33,12 +33,16 @@ public final class TemplateTranscoder {
     private static final int MAX_GROUP_COUNT = 5;
 
     private final PageSequences page = new PageSequences();
-    private final DictionaryCache<Optional<RunGraph>> graphs = new DictionaryCache<>(
-            dictionary -> PackedValue.findTemplates(dictionary).map(RunGraph::new), graph -> {});
+    private final DictionaryCache<Optional<EdgeHistory.Graph>> graphs = new DictionaryCache<>(
+            dictionary -> PackedValue.findTemplates(dictionary).map(EdgeHistory.Graph::new), graph -> {});
 
-    /** A byte for each symbol of the page's rows so far. A path that reads the stale ones after them fails, whatever they are. */
+    /** A word of padding, and a byte for each symbol of the page's rows so far. A path that reads the stale ones after them fails. */
     private byte[] symbols = {};
 
+    /** The argument of {@link PageSequences#addChanges}. */
+    private long[] changes = {};
+
+    private int changeEndIndex;
     private long pageNumber;
     private int symbolIndex;
     private int symbolEndIndex;
@@ -49,20 +53,15 @@ public final class TemplateTranscoder {
     private int pageIndex;
 
     private int rowEndIndex;
-
-    /** The counterpart of {@link #symbolIndex} in the last occurrence of the current run. */
-    private int earlierSymbolIndex;
-
-    /** The distance to that in the plain page. */
-    private int offset;
+    private boolean rowEnded;
 
     /** Starts a page of {@code pageLength} bytes, whose first {@code prefixLength} are those of {@code prefix}, which padding follows. */
     public void startPage(byte[] prefix, int prefixLength, int pageLength) {
         pageNumber++;
         pageIndex = prefixLength;
-        symbolEndIndex = 0;
+        symbolEndIndex = Long.BYTES;
         page.startPage(pageLength);
-        page.addLiterals(Edge.Kind.TEXT, prefix, 0, prefixLength);
+        page.addLiterals(0, Edge.Kind.TEXT, prefix, 0, prefixLength);
     }
 
     /** Returns the sequences and literals of at least one row, which are valid until the next page. */
@@ -72,217 +71,146 @@ public final class TemplateTranscoder {
     }
 
     /**
-     * Adds the row whose frame is the {@code length} bytes at {@code index} of {@code input}. That has padding, and is the same array
-     * for all rows of a page.
+     * Adds the row whose frame is the {@code length} bytes at {@code index} of {@code input}. That has padding, and is the same array for
+     * all rows of a page.
      *
      * @return false, after which the page is invalid, unless they are the encoding of exactly {@code plainLength} bytes
      */
     public boolean addRow(Bytes dictionary, byte[] input, int index, int length, int plainLength) {
-        RunGraph graph = graphs.getContext(dictionary).orElse(null);
-        boolean shortText = input[index] >= 0;
-        textIndex = index + (shortText ? 1 : 2);
-        textEndIndex =
-                textIndex + (shortText ? input[index] : (input[index] & 0x7f) << Byte.SIZE | (input[index + 1] & 0xff));
+        EdgeHistory.Graph graph = graphs.getContext(dictionary).orElse(null);
+        int first = input[index];
+        textIndex = index + (first >= 0 ? 1 : 2);
+        textEndIndex = textIndex + (first >= 0 ? first : (first & 0x7f) << Byte.SIZE | (input[index + 1] & 0xff));
         if (graph == null || textEndIndex > index + length) {
             return false;
         }
-        // Short numbers are checked only after their run, which may have every edge.
-        int excessBytes = (graph.getEdgeCount() + 4) * Long.BYTES;
-        expandSymbols(input, textEndIndex, index + length - textEndIndex, excessBytes);
-        page.startRow(pageIndex, plainLength, excessBytes);
+        reserveArrays(2 * length, plainLength);
+        expandSymbols(input, textEndIndex, index + length - textEndIndex);
+        page.startRow(pageIndex, plainLength);
         rowEndIndex = pageIndex + plainLength;
-        return followPath(graph.getFirstRuns(pageNumber), input);
+        rowEnded = false;
+        for (Cell last = graph.getStartCell(pageNumber); last != null && !rowEnded; ) {
+            last = followCells(last);
+            page.addChanges(changes, changeEndIndex);
+            last = parseStep(last, input);
+        }
+        return rowEnded && pageIndex == rowEndIndex && textIndex == textEndIndex && symbolEndIndex - symbolIndex <= 1;
     }
 
-    private void expandSymbols(byte[] input, int inputIndex, int halfCount, int excessBytes) {
-        int startIndex = symbolEndIndex;
-        symbolIndex = startIndex;
-        symbolEndIndex += 2 * halfCount;
-        if (symbols.length < symbolEndIndex + excessBytes) {
-            symbols = ByteArrays.grow(symbols, symbolEndIndex + excessBytes);
+    /** Cells are checked only against the end of the plain row. Each has at least the bytes of a match, and at most a word of symbols. */
+    private void reserveArrays(int symbolCount, int plainLength) {
+        int cellCount = plainLength / MIN_MATCH_BYTES + 1;
+        int symbolCapacity = symbolEndIndex + symbolCount + (cellCount + 2) * Long.BYTES;
+        if (symbols.length < symbolCapacity || changes.length < 2 * cellCount) {
+            symbols = ByteArrays.grow(symbols, symbolCapacity);
+            changes = LongArrays.grow(changes, 2 * cellCount, 0);
         }
+    }
+
+    private void expandSymbols(byte[] input, int inputIndex, int halfCount) {
         byte[] symbols = this.symbols;
+        int startIndex = symbolEndIndex;
         for (int index = 0; index < halfCount; index += Long.BYTES) {
             setWord(symbols, startIndex + index, getWord(input, inputIndex + index) & LOW_NIBBLES);
         }
         for (int index = 0; index < halfCount; index += Long.BYTES) {
             setWord(symbols, startIndex + halfCount + index, (getWord(input, inputIndex + index) >>> 4) & LOW_NIBBLES);
         }
+        symbolIndex = startIndex;
+        symbolEndIndex = startIndex + 2 * halfCount;
     }
 
-    private boolean followPath(EdgeRun[] firstRuns, byte[] input) {
-        for (EdgeRun[] candidates = firstRuns; symbolIndex <= symbolEndIndex && pageIndex <= rowEndIndex; ) {
-            int selector = candidates.length > 1 ? readNumber() : 0;
-            if (selector >= candidates.length || !addRun(candidates[selector], input)) {
-                return false;
-            }
-            if (candidates[selector].firstKind == Edge.Kind.END) {
-                return pageIndex == rowEndIndex
-                        && textIndex == textEndIndex
-                        && (symbolEndIndex - symbolIndex) >>> 1 == 0;
-            }
-            candidates = candidates[selector].successors;
-        }
-        return false;
-    }
-
-    private boolean addRun(EdgeRun run, byte[] input) {
-        boolean repeated = run.pageIndex != EdgeRun.NOT_TAKEN;
-        int earlierTextIndex = run.textIndex;
-        offset = pageIndex - run.pageIndex;
-        earlierSymbolIndex = run.symbolIndex;
-        run.pageIndex = pageIndex;
-        run.symbolIndex = symbolIndex;
-        run.textIndex = textIndex;
-        if (!repeated) {
-            return addLiteralRun(run, input);
-        }
-        Edge.Kind kind = run.firstKind;
-        if (kind == Edge.Kind.DECIMAL) {
-            return addNumbers(run, 0);
-        } else if (!run.firstHasField) {
-            page.addConstant(offset, run.constants[0], run.constantLengths[0]);
-            pageIndex += run.constantLengths[0];
-        } else if (!(kind == Edge.Kind.HEX ? addDigits(run, 0, kind) : addText(run, input, earlierTextIndex))) {
-            return false;
-        }
-        return addNumbers(run, 1);
-    }
-
-    private boolean addLiteralRun(EdgeRun run, byte[] input) {
-        for (int step = 0; step < run.constantLengths.length; step++) {
-            Edge.Kind kind = step == 0 ? run.firstKind : Edge.Kind.DECIMAL;
-            boolean text = kind == Edge.Kind.TEXT;
-            int length = step > 0 || run.firstHasField ? readNumber() : 0;
-            if (!advancePage(
-                    run.constantLengths[step],
-                    length,
-                    text ? textEndIndex - textIndex : symbolEndIndex - symbolIndex)) {
-                return false;
-            }
-            page.addLiterals(Edge.Kind.TEXT, run.constants[step], 0, run.constantLengths[step]);
-            page.addLiterals(kind, text ? input : symbols, text ? textIndex : symbolIndex, length);
-            textIndex += text ? length : 0;
-            symbolIndex += text ? 0 : length;
-        }
-        return true;
-    }
-
-    private boolean addNumbers(EdgeRun run, int startStep) {
-        for (int step = startStep; step != run.constantLengths.length; ) {
-            int nextStep = isShortNumber(symbols[symbolIndex], symbols[earlierSymbolIndex])
-                    ? addShortNumbers(run, step)
-                    : step;
-            if (nextStep != run.constantLengths.length && !addDigits(run, nextStep++, Edge.Kind.DECIMAL)) {
-                return false;
-            }
-            step = nextStep;
-        }
-        return true;
-    }
-
-    private boolean addDigits(EdgeRun run, int step, Edge.Kind kind) {
-        int length = readNumber();
-        int earlierLength = readEarlierNumber();
-        if (!advancePage(run.constantLengths[step], length, symbolEndIndex - symbolIndex)) {
-            return false;
-        }
-        page.addStep(
-                offset,
-                run,
-                step,
-                kind,
-                symbols,
-                symbolIndex,
-                length,
-                earlierSymbolIndex,
-                Math.min(length, earlierLength));
-        symbolIndex += length;
-        earlierSymbolIndex += earlierLength;
-        offset += length - earlierLength;
-        return true;
-    }
-
-    private boolean addText(EdgeRun run, byte[] input, int earlierTextIndex) {
-        int length = readNumber();
-        int earlierLength = readEarlierNumber();
-        if (!advancePage(run.constantLengths[0], length, textEndIndex - textIndex)) {
-            return false;
-        }
-        page.addStep(
-                offset,
-                run,
-                0,
-                Edge.Kind.TEXT,
-                input,
-                textIndex,
-                length,
-                earlierTextIndex,
-                Math.min(length, earlierLength));
-        textIndex += length;
-        offset += length - earlierLength;
-        return true;
-    }
-
-    /** Returns false if the step exceeds the row, or its field the {@code remainingLength} of the frame. */
-    private boolean advancePage(int constantLength, int fieldLength, int remainingLength) {
-        int fieldIndex = pageIndex + constantLength;
-        pageIndex = fieldIndex + fieldLength;
-        return fieldLength <= remainingLength && fieldLength <= rowEndIndex - fieldIndex;
-    }
-
-    /** Returns whether a length symbol is 1 to 7, and the earlier one is at most 7. */
-    private static boolean isShortNumber(int lengthSymbol, int earlierLengthSymbol) {
-        return (((lengthSymbol - 1) | lengthSymbol | earlierLengthSymbol) & Long.BYTES) == 0;
-    }
-
-    /** Does what {@link #addDigits} does from {@code startStep} on, until a step has a long number or too short a match, and returns that step. */
-    private int addShortNumbers(EdgeRun run, int startStep) {
-        int startIndex = symbolIndex;
-        // Only the numbers' lengths change the offset, and they change the distance between the symbols by as much.
-        int offsetBase = offset - (startIndex - earlierSymbolIndex);
-        int endStep = compareShortNumbers(run.comparisons, startStep);
-        if (endStep > startStep) {
-            page.addComparisons(run.comparisons, startStep, endStep, offset, offsetBase);
-        }
-        pageIndex += run.growthsBefore[endStep] - run.growthsBefore[startStep] + symbolIndex - startIndex;
-        offset = offsetBase + symbolIndex - earlierSymbolIndex;
-        return endStep;
-    }
-
-    /** Writes the literals, without a branch on the digits. A number whose length has changed is all literals. */
-    private int compareShortNumbers(int[] comparisons, int startStep) {
+    /**
+     * Passes the cells after {@code previous} that are as predicted and at the current offset, lists their {@link #changes}, and returns the
+     * last. Whether one has changed is unpredictable, so arithmetic decides whether it is listed.
+     */
+    private Cell followCells(Cell previous) {
         byte[] symbols = this.symbols;
-        byte[] literals = page.literals;
+        long[] changes = this.changes;
+        int changeIndex = 0;
         int index = symbolIndex;
-        int earlierIndex = earlierSymbolIndex;
-        int literalCount = page.literalCount;
-        int stepIndex = INTS_PER_STEP * startStep;
-        for (; stepIndex <= comparisons.length - INTS_PER_STEP; stepIndex += INTS_PER_STEP) {
-            long word = getWord(symbols, index);
-            long earlierWord = getWord(symbols, earlierIndex);
-            int length = (int) word & 0xff;
-            int earlierLength = (int) earlierWord & 0xff;
-            if (!isShortNumber(length, earlierLength)) {
-                break;
+        int plainIndex = pageIndex;
+        Cell last = previous;
+        for (Cell cell = last.next; ; cell = cell.next) {
+            index += cell.symbolCount;
+            plainIndex += cell.plainLength;
+            long word = getWord(symbols, index - Long.BYTES) & cell.mask;
+            long difference = word ^ cell.word;
+            int misalignment = ((plainIndex - cell.pageEndIndex) ^ page.offset) | ((rowEndIndex - plainIndex) >> 31);
+            if (((difference & cell.fixedMask) | misalignment) != 0) {
+                symbolIndex = index - cell.symbolCount;
+                pageIndex = plainIndex - cell.plainLength;
+                changeEndIndex = changeIndex;
+                return last;
             }
-            int equalLength = Math.min(Math.max(countZeroBytes(word ^ earlierWord) - 1, 0), length);
-            setWord(literals, literalCount, (word >>> Byte.SIZE >>> (Byte.SIZE * equalLength)) + DECIMAL_BASE);
-            int matchLength = comparisons[stepIndex] + equalLength;
-            if (matchLength < MIN_MATCH_BYTES) {
-                break;
-            }
-            comparisons[stepIndex + MATCH_LENGTH] = matchLength;
-            comparisons[stepIndex + LITERAL_LENGTH] = length - equalLength;
-            literalCount += length - equalLength;
-            index += length + 1;
-            earlierIndex += earlierLength + 1;
-            comparisons[stepIndex + SYMBOL_DISTANCE] = index - earlierIndex;
+            cell.word = word;
+            cell.pageEndIndex = plainIndex;
+            cell.symbolEndIndex = index;
+            int equalBitCount = Long.numberOfTrailingZeros(difference);
+            changes[changeIndex] = word;
+            changes[changeIndex + 1] = plainIndex << Byte.SIZE | cell.flags | equalBitCount;
+            changeIndex += (~equalBitCount >>> 5) & 2;
+            last = cell;
         }
-        page.literalCount = literalCount;
-        symbolIndex = index;
-        earlierSymbolIndex = earlierIndex;
-        return stepIndex / INTS_PER_STEP;
+    }
+
+    /** Adds the step after {@code last} and returns its last cell, or makes it the next prediction and returns {@code last}. Null if it is malformed. */
+    private @Nullable Cell parseStep(Cell last, byte[] input) {
+        int startIndex = symbolIndex;
+        int selector = last.successors.length > 1 ? readNumber() : 0;
+        if (startIndex > symbolEndIndex || selector >= last.successors.length) {
+            return null;
+        }
+        EdgeHistory edge = last.successors[selector];
+        int length = edge.hasField() ? readNumber() : 0;
+        boolean text = edge.kind == Edge.Kind.TEXT;
+        if (length > rowEndIndex - pageIndex - edge.constantLength
+                || (text ? 0 : length) > symbolEndIndex - symbolIndex
+                || (text ? length : 0) > textEndIndex - textIndex) {
+            return null;
+        }
+        last.next = edge.firstCell;
+        if (edge.firstCell.matchesSymbols(symbols, startIndex)) {
+            page.setOffset(pageIndex, pageIndex - edge.getPageIndex());
+            symbolIndex = startIndex;
+            return last;
+        }
+        int fieldIndex = text ? textIndex : symbolIndex;
+        addStep(edge, text ? input : symbols, fieldIndex, length);
+        Cell cell = edge.recordStep(pageIndex, symbols, startIndex, symbolIndex - startIndex, fieldIndex, length);
+        pageIndex += edge.constantLength + length;
+        textIndex += text ? length : 0;
+        symbolIndex += text ? 0 : length;
+        rowEnded = edge.kind == Edge.Kind.END;
+        return cell;
+    }
+
+    private void addStep(EdgeHistory edge, byte[] source, int fieldIndex, int length) {
+        int equalLength = edge.taken
+                ? countEqualBytes(source, fieldIndex, edge.getFieldIndex(), Math.min(length, edge.fieldLength))
+                : 0;
+        int offset = pageIndex - edge.getPageIndex();
+        if (edge.taken && edge.constantLength + equalLength >= MIN_MATCH_BYTES) {
+            page.setOffset(pageIndex, offset);
+        } else if (edge.taken && length == 0) {
+            page.addShortMatch(pageIndex, offset, edge.constant);
+        } else {
+            page.addLiterals(pageIndex, Edge.Kind.TEXT, edge.constant, 0, edge.constantLength);
+            equalLength = 0;
+        }
+        if (equalLength < length) {
+            page.addLiterals(pageIndex + edge.constantLength + equalLength, edge.kind, source, fieldIndex + equalLength, length - equalLength);
+        }
+    }
+
+    private static int countEqualBytes(byte[] source, int index, int earlierIndex, int maxCount) {
+        int count = 0;
+        int wordCount;
+        do {
+            wordCount = countZeroBytes(getWord(source, index + count) ^ getWord(source, earlierIndex + count));
+            count += wordCount;
+        } while (wordCount == Long.BYTES && count < maxCount);
+        return Math.min(count, maxCount);
     }
 
     /** Returns {@link Integer#MAX_VALUE} for a number that has too many groups. */
@@ -291,32 +219,13 @@ public final class TemplateTranscoder {
         if (number < ESCAPE) {
             return number;
         }
-        long result = readGroups(symbolIndex);
-        symbolIndex = (int) (result >>> Integer.SIZE);
-        return (int) result;
-    }
-
-    private int readEarlierNumber() {
-        int number = symbols[earlierSymbolIndex++];
-        if (number < ESCAPE) {
-            return number;
-        }
-        long result = readGroups(earlierSymbolIndex);
-        earlierSymbolIndex = (int) (result >>> Integer.SIZE);
-        return (int) result;
-    }
-
-    /** Returns the index after the groups in the high half, and the number in the low half. */
-    private long readGroups(int startIndex) {
-        int number = ESCAPE;
-        int index = startIndex;
         for (int shift = 0; shift < 3 * MAX_GROUP_COUNT; shift += 3) {
-            int group = symbols[index++];
+            int group = symbols[symbolIndex++];
             number += (group & 7) << shift;
             if (group < 8) {
-                return (long) index << Integer.SIZE | number;
+                return number;
             }
         }
-        return (long) index << Integer.SIZE | Integer.MAX_VALUE;
+        return Integer.MAX_VALUE;
     }
 }
