@@ -29,7 +29,8 @@ final class PageCompressor implements AutoCloseable {
     private static final int MIN_ROWS_PAGE_BYTES = 16 << 10;
 
     // A trial compresses a page with each parser, and the best one compresses the following pages.
-    // The next trial comes early if the compression ratio changes by the factor below, or with the first page that can be transcoded.
+    // The next trial comes early if the compression ratio changes by the factor below, or with the first page that can
+    // be transcoded.
     private static final int MIN_PAGES_PER_TRIAL = 32;
     private static final int MAX_PAGES_PER_TRIAL = 1024;
     private static final double RATIO_CHANGE_FACTOR = 1.4;

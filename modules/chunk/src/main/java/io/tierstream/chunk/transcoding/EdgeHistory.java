@@ -50,7 +50,8 @@ final class EdgeHistory {
             // Edges are numbered in the order of their source states, each of which has one.
             int[] firstIndexes = IntStream.rangeClosed(0, edges.length)
                     .filter(index -> index % edges.length == 0
-                            || templates.getEdge(index).getSourceState() != templates.getEdge(index - 1).getSourceState())
+                            || templates.getEdge(index).getSourceState()
+                                    != templates.getEdge(index - 1).getSourceState())
                     .toArray();
             for (int index = 0; index < edges.length; index++) {
                 int state = templates.getEdge(index).getTargetState();
@@ -121,7 +122,11 @@ final class EdgeHistory {
         cell.pageEndIndex = pageIndex + cell.plainLength;
         cell.flags = kind == Edge.Kind.HEX ? Cell.HEX_FLAG : 0;
         if (predicted) {
-            cell.recordSymbols(symbols, symbolIndex + headerCount + firstDigitCount, headerCount + firstDigitCount, headerCount + fixedDigitCount);
+            cell.recordSymbols(
+                    symbols,
+                    symbolIndex + headerCount + firstDigitCount,
+                    headerCount + firstDigitCount,
+                    headerCount + fixedDigitCount);
         } else {
             cell.symbolEndIndex = fieldIndex + length;
             cell.disablePrediction();

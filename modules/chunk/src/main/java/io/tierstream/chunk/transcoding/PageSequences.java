@@ -91,7 +91,10 @@ public final class PageSequences {
         closeMatch(pageIndex);
         for (int copiedLength = 0; copiedLength < length; copiedLength += Long.BYTES) {
             long word = Words.getWord(source, index + copiedLength);
-            Words.setWord(literals, literalCount + copiedLength, kind == Edge.Kind.TEXT ? word : formatDigits(word, kind == Edge.Kind.HEX));
+            Words.setWord(
+                    literals,
+                    literalCount + copiedLength,
+                    kind == Edge.Kind.TEXT ? word : formatDigits(word, kind == Edge.Kind.HEX));
         }
         literalCount += length;
         literalLength += length;

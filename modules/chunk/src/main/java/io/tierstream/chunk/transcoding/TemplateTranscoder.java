@@ -199,7 +199,12 @@ public final class TemplateTranscoder {
             equalLength = 0;
         }
         if (equalLength < length) {
-            page.addLiterals(pageIndex + edge.constantLength + equalLength, edge.kind, source, fieldIndex + equalLength, length - equalLength);
+            page.addLiterals(
+                    pageIndex + edge.constantLength + equalLength,
+                    edge.kind,
+                    source,
+                    fieldIndex + equalLength,
+                    length - equalLength);
         }
     }
 

@@ -184,7 +184,8 @@ public final class Tierer {
     private void startUploads() {
         while (firstManifest.isDone() && !queuedWindows.isEmpty() && uploads.size() < uploadLimit) {
             long byteCount = queuedWindows.getFirst().getBlockBytes();
-            long uploadingBytes = uploads.stream().mapToLong(WindowUpload::getMemoryBytes).sum();
+            long uploadingBytes =
+                    uploads.stream().mapToLong(WindowUpload::getMemoryBytes).sum();
             if (uploadingBytes > 0
                     && uploadingBytes + byteCount > context.budget().getMemoryBytes()) {
                 return;
@@ -194,7 +195,12 @@ public final class Tierer {
             }
             uploadingRunCount += queuedWindows.getFirst().getRunCount();
             var upload = new WindowUpload(
-                    context, target, catalog.getUploadFence(), queuedWindows.removeFirst(), this::startUploads, this::commitUploads);
+                    context,
+                    target,
+                    catalog.getUploadFence(),
+                    queuedWindows.removeFirst(),
+                    this::startUploads,
+                    this::commitUploads);
             uploads.addLast(upload);
             upload.loadEntries();
         }
