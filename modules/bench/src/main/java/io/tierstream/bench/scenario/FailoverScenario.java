@@ -109,7 +109,7 @@ public final class FailoverScenario {
                 List.of(Flow.createRamp(
                         keySpace, options.rate(), options.warmup().dividedBy(2))));
         BenchOptions loadOptions = options.withDuration(options.duration().plus(MAX_PHASES_DURATION));
-        try (var run = new LoadRun(loadOptions, cluster, workload);
+        try (var run = LoadRun.openSpreadRun(loadOptions, cluster, workload);
                 var history = new HistoryProcess(options, cluster, run)) {
             run.start();
             run.getClock().sleepUntil(options.warmup());

@@ -69,7 +69,7 @@ public final class InterferenceScenario {
                     scalePercent,
                     options.duration().toMillis());
             try (var process = new DisturbanceProcess(plan);
-                    var steady = new LoadRun(
+                    var steady = LoadRun.openSpreadRun(
                             loadOptions,
                             cluster,
                             LoadRun.Workload.createSteady("interference", loadOptions, StreamConfig.DEFAULT));

@@ -88,8 +88,20 @@ final class LoadRun implements AutoCloseable {
         this(options, RunSettings.DEFAULT, cluster, workload);
     }
 
+    /**
+     * Opens a run whose events can be spread over all containers. Each is then nearly a request of its own, so the writers need more
+     * threads than their rate suggests.
+     */
+    static LoadRun openSpreadRun(BenchOptions options, BenchCluster cluster, Workload workload) {
+        return new LoadRun(options, RunSettings.DEFAULT, cluster, workload, Measurement.getMaxThreadCount());
+    }
+
     /** Creates the stream unless another shard has, and opens this shard's writers and its part of the tail consumer. */
     LoadRun(BenchOptions options, RunSettings settings, BenchCluster cluster, Workload workload) {
+        this(options, settings, cluster, workload, MIN_WRITER_THREAD_COUNT);
+    }
+
+    private LoadRun(BenchOptions options, RunSettings settings, BenchCluster cluster, Workload workload, int minWriterThreadCount) {
         Shard shard = settings.shard();
         BenchOptions.checkRange("shard count, which --writers limits,", shard.count(), 1, options.writerCount());
         this.options = options;
@@ -110,7 +122,7 @@ final class LoadRun implements AutoCloseable {
                 ? clientOptions.threadCount() * 3 / 2
                 : Math.clamp(
                         Math.ceilDiv(options.rate() / shard.count(), EVENTS_PER_SECOND_PER_WRITER_THREAD),
-                        Math.min(MIN_WRITER_THREAD_COUNT, clientOptions.threadCount()),
+                        Math.min(minWriterThreadCount, clientOptions.threadCount()),
                         clientOptions.threadCount());
         writerClient = TierstreamClient.connect(
                 cluster.getEndpoints(),
