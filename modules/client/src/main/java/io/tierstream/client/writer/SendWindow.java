@@ -11,12 +11,15 @@ final class SendWindow {
     private long deliveryNanos;
     private long horizonNanos = BatchPolicy.computeHorizonNanos(0);
 
+    /** A container can pause a connection only after its first request, and thousands of writers may connect at once. */
+    private boolean answered;
+
     SendWindow(long nowNanos) {
         this.deliveryNanos = nowNanos;
     }
 
     boolean isOpen(long nowNanos) {
-        return inFlightBytes == 0 || inFlightBytes + getMaxRequestBytes(nowNanos) <= computeWindowBytes(nowNanos);
+        return inFlightBytes == 0 || (answered && inFlightBytes + getMaxRequestBytes(nowNanos) <= computeWindowBytes(nowNanos));
     }
 
     int getMaxRequestBytes(long nowNanos) {
@@ -30,6 +33,7 @@ final class SendWindow {
     /** Counts the result of a request, of whose batches the container has accepted {@code acceptedFraction}. */
     void recordResult(int byteCount, double acceptedFraction, long roundTripNanos, AppendTimes times, long nowNanos) {
         inFlightBytes -= byteCount;
+        answered = true;
         // Only the wait at the container shows its saturation. A busy client that reads its results late needs a larger
         // window.
         long waitNanos = Math.min(TimeUnit.MICROSECONDS.toNanos(times.containerMicros()), roundTripNanos);
@@ -44,6 +48,7 @@ final class SendWindow {
     /** Starts again for a new connection. A link that breaks needs small requests, and so does a new owner, to which all writers resend. */
     void reset() {
         inFlightBytes = 0;
+        answered = false;
         deliveredBytes = 0;
     }
 
