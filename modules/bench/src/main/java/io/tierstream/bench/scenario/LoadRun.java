@@ -101,7 +101,12 @@ final class LoadRun implements AutoCloseable {
         this(options, settings, cluster, workload, MIN_WRITER_THREAD_COUNT);
     }
 
-    private LoadRun(BenchOptions options, RunSettings settings, BenchCluster cluster, Workload workload, int minWriterThreadCount) {
+    private LoadRun(
+            BenchOptions options,
+            RunSettings settings,
+            BenchCluster cluster,
+            Workload workload,
+            int minWriterThreadCount) {
         Shard shard = settings.shard();
         BenchOptions.checkRange("shard count, which --writers limits,", shard.count(), 1, options.writerCount());
         this.options = options;

@@ -19,7 +19,8 @@ final class SendWindow {
     }
 
     boolean isOpen(long nowNanos) {
-        return inFlightBytes == 0 || (answered && inFlightBytes + getMaxRequestBytes(nowNanos) <= computeWindowBytes(nowNanos));
+        return inFlightBytes == 0
+                || (answered && inFlightBytes + getMaxRequestBytes(nowNanos) <= computeWindowBytes(nowNanos));
     }
 
     int getMaxRequestBytes(long nowNanos) {
