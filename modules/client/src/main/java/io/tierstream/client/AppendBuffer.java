@@ -3,6 +3,7 @@ package io.tierstream.client;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.writer.EncodedEvent;
 import io.tierstream.client.writer.EventIntake;
+import io.tierstream.client.writer.EventList;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
@@ -122,7 +123,7 @@ final class AppendBuffer {
 
     /** Passes the accepted events to the writer, and returns their number. Called on the loop. */
     int drainEvents() {
-        EventIntake.EventList events;
+        EventList events;
         lock.lock();
         try {
             events = intake.takeEvents();
@@ -133,8 +134,9 @@ final class AppendBuffer {
         } finally {
             lock.unlock();
         }
+        int eventCount = events.getEventCount();
         writer.appendAll(events);
-        return events.getEventCount();
+        return eventCount;
     }
 
     private void drainBeforeRequests() {

@@ -364,17 +364,24 @@ final class AppendChannel implements OwnerConnection.Listener {
 
     private void sendSelectedBatches(int requestBytes, long nowNanos) {
         int length = 0;
+        int requestEventCount = 0;
         for (SegmentQueue queue : selectedQueues) {
             length += queue.getSelectedBytes();
+            requestEventCount += queue.getSelectedEventCount();
         }
+        var events = new PendingEvent[requestEventCount];
+        int eventIndex = 0;
+        for (SegmentQueue queue : selectedQueues) {
+            queue.copySelectedEvents(events, eventIndex);
+            eventIndex += queue.getSelectedEventCount();
+        }
+        prefetcher.prefetchRecords(events, requestEventCount);
         ByteBuf batches = loop.getAllocator().ioBuffer(length, length);
-        int requestEventCount = 0;
         long maxAgeNanos = 0;
         for (SegmentQueue queue : selectedQueues) {
             maxAgeNanos = Math.max(maxAgeNanos, nowNanos - queue.getUnsentStartNanos());
             int eventCount = queue.writeBatch(batches, nowNanos);
             sentBatches.addBatch(queue, eventCount);
-            requestEventCount += eventCount;
             queue.scheduled = queue.hasSendableEvents();
             if (queue.scheduled) {
                 sendOrder.add(queue);
@@ -382,7 +389,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         }
         selectedQueues.clear();
         sentRequests.add(new SentRequest(
-                sentBatches.getEndNumber(), requestEventCount, requestBytes, nowNanos - maxAgeNanos, nowNanos));
+                sentBatches.getEndNumber(), events, requestBytes, nowNanos - maxAgeNanos, nowNanos));
         window.recordRequest(requestBytes);
         pacer.recordRequest(requestEventCount);
         boolean packed = length < requestBytes;
@@ -432,6 +439,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         sentBatches.prefetchQueues(prefetcher, result.batchCount());
         while (!sentRequests.isEmpty() && sentRequests.element().endNumber() <= result.batchCount()) {
             SentRequest request = sentRequests.remove();
+            prefetcher.prefetchEvents(request.events(), request.events().length);
             window.recordResult(
                     request.byteCount(),
                     acceptedFraction,

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a writer's buffer among containers, so that a slow one cannot fill it and block the keys of the others. The first quarter is
- * shared, and needs no routing. Beyond it, each event is charged to its container, which may hold four times the free space. So one
+ * shared. Beyond it, each event is charged to its container, which may hold four times the free space. So one
  * stalled container leaves at least 15% of the buffer, and ten leave 2%.
  *
  * <p>One thread at a time calls it, and the loop releases bytes concurrently.
@@ -21,14 +21,8 @@ final class BufferCredits {
     private static final int FREE_SPACE_FACTOR = 4;
 
     private final long bufferBytes;
-    private final KeyRouter keyRouter;
-    private final Supplier<SegmentMap> segments;
     private final Account total = new Account();
     private final IntObjectMap<Account> accountsByContainerId = new IntObjectHashMap<>(2);
-    private @Nullable EventRouter router;
-
-    /** The map of the last routing. A waiting event is routed again after a split. */
-    private @Nullable SegmentMap routedSegments;
 
     /** Bytes that the appending thread charges and the loop releases. */
     static final class Account {
@@ -51,11 +45,8 @@ final class BufferCredits {
         }
     }
 
-    /** {@code segments} returns the writer's current map on any thread. */
-    BufferCredits(long bufferBytes, KeyRouter keyRouter, Supplier<SegmentMap> segments) {
+    BufferCredits(long bufferBytes) {
         this.bufferBytes = bufferBytes;
-        this.keyRouter = keyRouter;
-        this.segments = segments;
     }
 
     /** Returns at least the bytes of the pending events. */
@@ -103,7 +94,7 @@ final class BufferCredits {
 
     /** Names the range and container of an event that was not admitted, with the bytes that they hold. */
     String describeLimit(EncodedEvent event) {
-        SegmentInfo segment = findSegment(event);
+        SegmentInfo segment = event.getSegment();
         Account account = findAccount(event);
         return "the key is in range=%s of containerId=%d; pendingBytes=%d%s"
                 .formatted(
@@ -118,28 +109,15 @@ final class BufferCredits {
     }
 
     private @Nullable Account findAccount(EncodedEvent event) {
-        if (isSharedSpace(event.getBufferBytes()) || !segments.get().hasSeveralContainers()) {
+        if (isSharedSpace(event.getBufferBytes()) || !event.getSegments().hasSeveralContainers()) {
             return null;
         }
-        int containerId = findSegment(event).containerId();
+        int containerId = event.getSegment().containerId();
         Account account = accountsByContainerId.get(containerId);
         if (account == null) {
             account = new Account();
             accountsByContainerId.put(containerId, account);
         }
         return account;
-    }
-
-    private SegmentInfo findSegment(EncodedEvent event) {
-        if (router == null) {
-            router = new EventRouter();
-        }
-        SegmentMap currentSegments = segments.get();
-        if (event.segment == null || !currentSegments.equals(routedSegments)) {
-            routedSegments = currentSegments;
-            event.segment = currentSegments.getSegment(
-                    router.findIntervalIndex(currentSegments, keyRouter, event.getArray(), 0));
-        }
-        return event.segment;
     }
 }

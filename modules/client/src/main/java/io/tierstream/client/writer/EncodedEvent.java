@@ -6,7 +6,10 @@ import io.tierstream.protocol.event.Header;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.SegmentInfo;
 import java.util.Arrays;
+import io.tierstream.client.cluster.SegmentMap;
 import java.util.List;
+import java.util.Objects;
+import io.tierstream.protocol.model.KeyRouter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,19 +23,25 @@ public final class EncodedEvent {
     /** A longer record gets an array of its own, and is not packed. */
     private static final int MAX_SCRATCH_RECORD_BYTES = PackedValue.MAX_PLAIN_BYTES + (2 << 10);
 
+    private static final int NOT_ROUTED = -1;
     private static final byte[] EMPTY = {};
-    private static final ThreadLocal<EncodedEvent> INSTANCES = ThreadLocal.withInitial(EncodedEvent::new);
+    private static final ThreadLocal<EncodedEvent> INSTANCES = ThreadLocal.withInitial(() -> new EncodedEvent(new EventRouter()));
 
     private byte[] array = EMPTY;
     private int length;
     private int plainLength;
     private @Nullable Bytes dictionary;
 
-    /** The segment of the key, once {@link BufferCredits} has needed it. */
-    @Nullable
-    SegmentInfo segment;
+    private final EventRouter router;
 
-    private EncodedEvent() {}
+    /** The map by which the event was last routed. */
+    private @Nullable SegmentMap segments;
+
+    private int intervalIndex;
+
+    private EncodedEvent(EventRouter router) {
+        this.router = router;
+    }
 
     /** Encodes an event, or throws as {@link EventRecord#encode} does. The result is valid until the thread's next call. */
     static EncodedEvent encodeEvent(
@@ -43,7 +52,8 @@ public final class EncodedEvent {
             List<Header> headers) {
         byte[] headerBytes = headers.isEmpty() ? EMPTY : EventRecord.encodeHeaders(headers);
         int plainLength = EventRecord.computeLength(key, value, eventTimeMicros, headerBytes);
-        EncodedEvent event = plainLength > MAX_SCRATCH_RECORD_BYTES ? new EncodedEvent() : INSTANCES.get();
+        EncodedEvent reused = INSTANCES.get();
+        EncodedEvent event = plainLength > MAX_SCRATCH_RECORD_BYTES ? new EncodedEvent(reused.router) : reused;
         event.prepareArray(plainLength, packer.getDictionary());
         int valueIndex = EventRecord.writePrefix(event.array, key, value, eventTimeMicros, headerBytes);
         if (value != null && !event.tryPackValue(packer, value, valueIndex)) {
@@ -55,6 +65,30 @@ public final class EncodedEvent {
     /** Returns the bytes that count against {@link io.tierstream.client.WriterOptions#bufferBytes}. */
     public int getBufferBytes() {
         return OVERHEAD_BYTES + plainLength;
+    }
+
+    /** Finds the interval of the key, unless it is known for {@code currentSegments}. */
+    @SuppressWarnings("ReferenceEquality") // A changed map is a new instance.
+    void routeEvent(SegmentMap currentSegments, KeyRouter keyRouter) {
+        if (segments != currentSegments) {
+            segments = currentSegments;
+            intervalIndex = NOT_ROUTED;
+        }
+        if (intervalIndex == NOT_ROUTED) {
+            intervalIndex = router.findIntervalIndex(currentSegments, keyRouter, array, 0);
+        }
+    }
+
+    SegmentMap getSegments() {
+        return Objects.requireNonNull(segments);
+    }
+
+    int getIntervalIndex() {
+        return intervalIndex;
+    }
+
+    SegmentInfo getSegment() {
+        return getSegments().getSegment(intervalIndex);
     }
 
     /** Returns an array that starts with the record. */
@@ -89,7 +123,7 @@ public final class EncodedEvent {
         if (array.length < capacity) {
             array = new byte[scratch ? 2 * Integer.highestOneBit(capacity) : capacity];
         }
-        segment = null;
+        intervalIndex = NOT_ROUTED;
         length = newLength;
         plainLength = newLength;
         if (dictionary != newDictionary) {

@@ -6,12 +6,15 @@ import io.tierstream.protocol.event.Header;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.client.cluster.SegmentMap;
+import io.tierstream.protocol.model.KeyRouter;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a {@link StreamWriter} that an appending thread uses: it admits events, copies them into slabs and links them in sequence
- * order, until the loop takes the list. Calls must not overlap, except that of {@link #encodeEvent}. A caller on other threads than the
+ * The part of a {@link StreamWriter} that an appending thread uses: it admits events, routes them, copies them into slabs and lists them in
+ * sequence order, until the loop takes the list. Calls must not overlap, except that of {@link #encodeEvent}. A caller on other threads than the
  * loop therefore holds a lock.
  */
 public final class EventIntake {
@@ -19,38 +22,36 @@ public final class EventIntake {
     private final ValuePacker packer;
     private final SlabQueue slabs;
     private final BufferCredits credits;
-    private @Nullable PendingEvent head;
-    private @Nullable PendingEvent tail;
-    private int listEventCount;
-    private long listBytes;
+    private final KeyRouter keyRouter;
+    private final Supplier<SegmentMap> segments;
+    private EventList list = new EventList();
     private long lastSequence = -1;
 
-    /** Events that the loop has taken, linked in sequence order. */
-    public static final class EventList {
-        final @Nullable PendingEvent first;
-        private final int eventCount;
+    /** Confined to the loop. */
+    private @Nullable EventList spareList;
 
-        private EventList(@Nullable PendingEvent first, int eventCount) {
-            this.first = first;
-            this.eventCount = eventCount;
-        }
-
-        public int getEventCount() {
-            return eventCount;
-        }
-    }
-
-    EventIntake(EventLoop loop, ValuePacker packer, SlabQueue slabs, BufferCredits credits) {
+    /** {@code segments} returns the writer's current map on any thread. */
+    EventIntake(
+            EventLoop loop,
+            ValuePacker packer,
+            SlabQueue slabs,
+            BufferCredits credits,
+            KeyRouter keyRouter,
+            Supplier<SegmentMap> segments) {
         this.loop = loop;
         this.packer = packer;
         this.slabs = slabs;
         this.credits = credits;
+        this.keyRouter = keyRouter;
+        this.segments = segments;
     }
 
     /** Encodes an event, or throws as {@link EventRecord#encode} does. The result is valid until the thread's next call. Thread-safe. */
     public EncodedEvent encodeEvent(
             byte @Nullable [] key, byte @Nullable [] value, long eventTimeMicros, List<Header> headers) {
-        return EncodedEvent.encodeEvent(packer, key, value, eventTimeMicros, headers);
+        EncodedEvent event = EncodedEvent.encodeEvent(packer, key, value, eventTimeMicros, headers);
+        event.routeEvent(segments.get(), keyRouter);
+        return event;
     }
 
     /** Returns the sequence of the last accepted event, or -1. */
@@ -58,13 +59,14 @@ public final class EventIntake {
         return lastSequence;
     }
 
-    /** Returns the buffer bytes of the events that the loop has not taken. */
+    /** Returns the length of the records that the loop has not taken. */
     public long getListBytes() {
-        return listBytes;
+        return list.getRecordBytes();
     }
 
     /** Returns whether the buffer and the credit of the event's container admit it. */
     public boolean hasSpace(EncodedEvent event) {
+        event.routeEvent(segments.get(), keyRouter); // A split may have moved the key of an event that waits.
         return credits.hasSpace(event);
     }
 
@@ -82,7 +84,7 @@ public final class EventIntake {
         if (account != null) {
             event.account = account;
         }
-        linkEvent(event);
+        listEvent(event, source.getSegments(), source.getIntervalIndex());
     }
 
     /** Does the same for a plain record, of which it takes ownership. */
@@ -91,18 +93,23 @@ public final class EventIntake {
         var event = new PendingEvent(new EventSlab(record, null));
         event.initialize(sequence, record.length, record.length, callback, context);
         credits.chargeBytes(event.getBufferBytes());
-        linkEvent(event);
+        listEvent(event, null, 0);
     }
 
     /** Removes the accepted events, which the caller passes to {@link StreamWriter#appendAll}. Called on the loop. */
     public EventList takeEvents() {
-        var events = new EventList(head, listEventCount);
-        head = null;
-        tail = null;
-        listEventCount = 0;
-        listBytes = 0;
+        EventList events = list;
+        list = spareList == null ? new EventList() : spareList;
+        spareList = null;
         credits.readPendingBytes();
         return events;
+    }
+
+    /** Takes back a list from {@link #takeEvents}. Called on the loop, and needs no lock. */
+    void recycleList(EventList events) {
+        if (events.clear()) {
+            spareList = events;
+        }
     }
 
     /** Frees the slabs if every accepted event has completed. Called on the loop, outside callbacks. */
@@ -112,16 +119,11 @@ public final class EventIntake {
         }
     }
 
-    private void linkEvent(PendingEvent event) {
-        if (tail == null) {
-            event.startNanos = loop.getNanos();
-            head = event;
-        } else {
-            tail.next = event;
+    private void listEvent(PendingEvent event, @Nullable SegmentMap eventSegments, int intervalIndex) {
+        if (list.getEventCount() == 0) {
+            list.startNanos = loop.getNanos();
         }
-        tail = event;
-        listEventCount++;
-        listBytes += event.getBufferBytes();
+        list.addEvent(event, eventSegments, intervalIndex);
         lastSequence = event.sequence;
     }
 

@@ -6,7 +6,7 @@ import io.tierstream.protocol.model.KeyPrefix;
 import io.tierstream.protocol.model.KeyRouter;
 import io.tierstream.protocol.model.Routing;
 
-/** Finds the segment of an encoded event. It holds a scratch array, which all writers of an event loop share. */
+/** Finds the segment of an encoded event. It holds a scratch array, and so is confined to one thread. */
 final class EventRouter {
     private final byte[] routingBytes = new byte[Routing.MAX_ROUTING_BYTES];
     private final KeyPrefix prefix = new KeyPrefix();

@@ -14,11 +14,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An accepted, unacknowledged event. It is in the linked list of the {@link EventIntake}, and then in that of one segment queue. Its
+ * An accepted, unacknowledged event. It is in an {@link EventList}, and then in the linked list of one segment queue. Its
  * slab reuses it, so no reference to it may be used after {@link #complete}.
  */
 final class PendingEvent {
     private static final Logger LOGGER = LoggerFactory.getLogger(PendingEvent.class);
+    private static final int CACHE_LINE_BYTES = 64;
 
     EventSlab slab;
     int recordIndex;
@@ -64,6 +65,22 @@ final class PendingEvent {
         pending = true;
         inDoubt = false;
         verifiedDuplicate = false;
+    }
+
+    /** Reads a field in each cache line, for a {@link Prefetcher}. The JVM lays out references last. */
+    long loadFields() {
+        return recordIndex + startNanos + (next == null ? 0 : 1);
+    }
+
+    /** Reads a byte in each of the first cache lines of the record. The processor prefetches the rest of a long one. */
+    int loadRecord() {
+        byte[] bytes = slab.bytes;
+        int lastIndex = recordIndex + recordLength - 1;
+        return bytes[recordIndex]
+                + bytes[Math.min(recordIndex + CACHE_LINE_BYTES, lastIndex)]
+                + bytes[Math.min(recordIndex + 2 * CACHE_LINE_BYTES, lastIndex)]
+                + bytes[Math.min(recordIndex + 3 * CACHE_LINE_BYTES, lastIndex)]
+                + bytes[Math.min(recordIndex + 4 * CACHE_LINE_BYTES, lastIndex)];
     }
 
     boolean isPending() {

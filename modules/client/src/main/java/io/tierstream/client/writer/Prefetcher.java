@@ -3,23 +3,48 @@ package io.tierstream.client.writer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the queues of many events into the CPU cache before they are used. With hundreds of segments, each event's queue is a cache
- * miss. The processor overlaps them in this short loop, and cannot in the code that does the work.
+ * Loads many events and queues into the CPU cache before they are used. Each is a cache miss, since another core has written it or a
+ * round has passed. The processor overlaps the misses in these short loops, and cannot in the code that does the work.
  */
 final class Prefetcher {
     /** Keeps the compiler from removing the loads. */
     @SuppressWarnings("UnusedVariable")
     private long loadedSum;
 
-    /** Loads {@code count} queues and their oldest events from a ring, whose length is a power of two. */
-    void prefetchQueues(@Nullable SegmentQueue[] ring, int firstIndex, int count) {
+    /** Loads the events of {@code list}, and their queues. */
+    void prefetchList(EventList list, @Nullable SegmentQueue[] queuesByInterval) {
         long sum = 0;
-        for (int index = firstIndex; index < firstIndex + count; index++) {
-            SegmentQueue queue = ring[index & (ring.length - 1)];
-            if (queue != null) {
-                PendingEvent event = queue.getOldestEvent();
-                sum += queue.getAttempt() + (event == null ? 0 : event.sequence);
-            }
+        for (int index = 0; index < list.getEventCount(); index++) {
+            SegmentQueue queue = queuesByInterval[list.intervalIndexes[index]];
+            sum += list.events[index].loadFields() + (queue == null ? 0 : queue.loadFields());
+        }
+        loadedSum = sum;
+    }
+
+    /** Loads {@code count} queues from a ring, whose length is a power of two. */
+    void prefetchQueues(@Nullable SegmentQueue[] ring, long firstNumber, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            SegmentQueue queue = ring[(int) (firstNumber + index) & (ring.length - 1)];
+            sum += queue == null ? 0 : queue.loadFields();
+        }
+        loadedSum = sum;
+    }
+
+    /** Loads the first {@code count} of {@code events}. */
+    void prefetchEvents(PendingEvent[] events, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += events[index].loadFields();
+        }
+        loadedSum = sum;
+    }
+
+    /** Loads the records of the first {@code count} of {@code events}. */
+    void prefetchRecords(PendingEvent[] events, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += events[index].loadRecord();
         }
         loadedSum = sum;
     }

@@ -110,6 +110,11 @@ final class SegmentQueue {
         return attempt;
     }
 
+    /** Reads a field in each cache line that an append uses, for a {@link Prefetcher}. */
+    long loadFields() {
+        return attempt + (scheduled ? 1 : 0) + (tail == null ? 0 : 1) + (lastRefusal == null ? 0 : 1);
+    }
+
     @Nullable
     PendingEvent getOldestEvent() {
         return head;
@@ -166,7 +171,7 @@ final class SegmentQueue {
             firstUnsent = event;
         }
         if (hasSendableEvents()) {
-            channel.scheduleQueue(this, event.getBatchBytes());
+            channel.scheduleQueue(this, event.getRecordLength());
         }
     }
 
@@ -270,6 +275,19 @@ final class SegmentQueue {
         return AppendBatch.HEADER_BYTES + selectedEventCount * Long.BYTES + selectedRecordBytes;
     }
 
+    int getSelectedEventCount() {
+        return selectedEventCount;
+    }
+
+    /** Copies the selected events to {@code destination}, from {@code startIndex}. */
+    void copySelectedEvents(PendingEvent[] destination, int startIndex) {
+        PendingEvent event = firstUnsent;
+        for (int index = 0; index < selectedEventCount; index++) {
+            destination[startIndex + index] = Objects.requireNonNull(event);
+            event = event.next;
+        }
+    }
+
     /** Writes the selected batch, and returns its event count. */
     int writeBatch(ByteBuf output, long nowNanos) {
         PendingEvent first = Objects.requireNonNull(firstUnsent);
@@ -317,8 +335,10 @@ final class SegmentQueue {
         if (head == null) {
             tail = null;
         }
-        backoff = null;
-        lastRefusal = null;
+        if (lastRefusal != null || backoff != null) {
+            backoff = null;
+            lastRefusal = null;
+        }
         stalled = false;
         sealedAncestorCount = 0;
         if (state == State.PROBE_SENT && Objects.equals(head, firstUnsent)) {

@@ -53,7 +53,7 @@ final class SentBatches {
 
     /** Prefetches the queues of the batches below {@code batchCount}. */
     void prefetchQueues(Prefetcher prefetcher, long batchCount) {
-        prefetcher.prefetchQueues(queues, getIndex(firstNumber), (int) (batchCount - firstNumber));
+        prefetcher.prefetchQueues(queues, firstNumber, (int) (batchCount - firstNumber));
     }
 
     /** Removes the oldest batch, and returns its event count. */

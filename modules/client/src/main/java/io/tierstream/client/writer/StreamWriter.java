@@ -46,7 +46,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StreamWriter {
     private static final long LOOKUP_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final int ROUTING_GROUP_SIZE = 64;
 
     private final ClusterClient cluster;
     private final EventLoop loop;
@@ -126,8 +125,8 @@ public final class StreamWriter {
                 session.isAnonymous() ? TimeUnit.SECONDS.toNanos(session.windowSeconds()) / 6 : Long.MAX_VALUE;
         this.packer = new ValuePacker(stream.streamId());
         this.slabs = new SlabQueue(slabPool);
-        this.credits = new BufferCredits(options.bufferBytes(), keyRouter, () -> this.segments);
-        this.intake = new EventIntake(loop, packer, slabs, credits);
+        this.credits = new BufferCredits(options.bufferBytes());
+        this.intake = new EventIntake(loop, packer, slabs, credits, keyRouter, () -> this.segments);
         this.releaseListener = intake::releaseIdleSlabs;
         this.throttleEndNanos = loop.getNanos();
         this.handle = channels.acquireHandle(this);
@@ -236,23 +235,15 @@ public final class StreamWriter {
     }
 
     /** Appends the events from {@link EventIntake#takeEvents}. */
-    public void appendAll(EventIntake.EventList events) {
-        PendingEvent event = events.first;
-        if (event == null) {
-            return;
+    public void appendAll(EventList list) {
+        if (failure == null) {
+            queueEvents(list);
+        } else {
+            for (int index = 0; index < list.getEventCount(); index++) {
+                list.events[index].complete(failure);
+            }
         }
-        if (failure != null) {
-            completeList(event, failure);
-            return;
-        }
-        if (deliveryTimer == null && !deliveryTimeoutDisabled) {
-            deliveryTimer = loop.schedule(deliveryTimeoutNanos, this::checkDeliveryTimeout);
-        }
-        long startNanos = event.startNanos;
-        var targets = new SegmentQueue[events.getEventCount() > 1 ? ROUTING_GROUP_SIZE : 1];
-        while (event != null) {
-            event = addEvents(event, startNanos, targets);
-        }
+        intake.recycleList(list);
     }
 
     /** If requests are being delayed, arranges that {@code task} runs just before the next ones, and returns true. */
@@ -338,25 +329,27 @@ public final class StreamWriter {
         }
     }
 
-    /** Routes as many events as there are {@code targets} in stages, so that their cache misses overlap. Returns the next event. */
-    private @Nullable PendingEvent addEvents(PendingEvent first, long startNanos, SegmentQueue[] targets) {
-        int eventCount = 0;
-        for (PendingEvent event = first; event != null && eventCount < targets.length; event = event.next) {
-            targets[eventCount++] = findQueue(event);
+    @SuppressWarnings("ReferenceEquality") // A changed map is a new instance.
+    private void queueEvents(EventList list) {
+        int eventCount = list.getEventCount();
+        if (eventCount > 0 && deliveryTimer == null && !deliveryTimeoutDisabled) {
+            deliveryTimer = loop.schedule(deliveryTimeoutNanos, this::checkDeliveryTimeout);
         }
-        prefetcher.prefetchQueues(targets, 0, eventCount);
-        PendingEvent event = first;
+        if (list.segments != segments) {
+            for (int index = 0; index < eventCount; index++) {
+                list.intervalIndexes[index] = findIntervalIndex(list.events[index]);
+            }
+        }
+        prefetcher.prefetchList(list, queuesByInterval);
         for (int index = 0; index < eventCount; index++) {
-            PendingEvent next = Objects.requireNonNull(event).next;
-            event.startNanos = startNanos;
+            PendingEvent event = list.events[index];
+            event.startNanos = list.startNanos;
             lastSequence = event.sequence;
             pendingEventCount++;
             pendingBytes += event.getBufferBytes();
             slabs.retainEvent(event);
-            targets[index].addEvent(event);
-            event = next;
+            getIntervalQueue(list.intervalIndexes[index]).addEvent(event);
         }
-        return event;
     }
 
     /** Completes the acknowledged events that are linked from {@code first}. */
@@ -390,13 +383,6 @@ public final class StreamWriter {
             event.complete(error);
         }
         completeFlushRequests();
-    }
-
-    private static void completeList(PendingEvent first, TierstreamException error) {
-        for (PendingEvent event = first, next; event != null; event = next) {
-            next = event.next;
-            event.complete(error);
-        }
     }
 
     /** Moves the events of a segment that refused them as sealed, and those of its fellow parents, to the successors. */
@@ -443,8 +429,11 @@ public final class StreamWriter {
         }
     }
 
-    private SegmentQueue findQueue(PendingEvent event) {
-        int intervalIndex = router.findIntervalIndex(segments, keyRouter, event.slab.bytes, event.recordIndex);
+    private int findIntervalIndex(PendingEvent event) {
+        return router.findIntervalIndex(segments, keyRouter, event.slab.bytes, event.recordIndex);
+    }
+
+    private SegmentQueue getIntervalQueue(int intervalIndex) {
         SegmentQueue queue = queuesByInterval[intervalIndex];
         if (queue == null) {
             queue = getQueue(segments.getSegment(intervalIndex));
@@ -482,7 +471,7 @@ public final class StreamWriter {
                 }
             }
         }
-        removeQueues(supersededQueues).forEach(event -> findQueue(event).addEvent(event));
+        removeQueues(supersededQueues).forEach(event -> getIntervalQueue(findIntervalIndex(event)).addEvent(event));
         channels.closeUnusedChannels();
         for (SegmentInfo segment : learned) {
             SegmentQueue queue = queues.get(segment.segmentId());
