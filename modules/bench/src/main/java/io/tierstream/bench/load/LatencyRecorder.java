@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -23,8 +24,12 @@ import org.HdrHistogram.IntCountsHistogram;
 public final class LatencyRecorder {
     private static final int SIGNIFICANT_DIGITS = 2;
     private static final int RECENT_SECOND_COUNT = 4;
+    private static final int BUFFERED_SAMPLE_COUNT = 128;
 
-    /** Its lock guards all transfers from a thread's histograms, and is taken before theirs. */
+    /** The due time, the end time and the event count. */
+    private static final int SAMPLE_LONGS = 3;
+
+    /** Its lock is taken after that of a thread's histograms. */
     private final NavigableMap<Long, IntCountsHistogram> merged = new TreeMap<>();
 
     private final List<RecentSeconds> allThreads = new CopyOnWriteArrayList<>();
@@ -41,7 +46,12 @@ public final class LatencyRecorder {
     }
 
     public void recordLatencies(long dueMicros, long nowMicros, int eventCount) {
-        ownSeconds.get().recordValues(dueMicros / 1_000_000, Math.max(0, nowMicros - dueMicros), eventCount);
+        ownSeconds.get().addSample(dueMicros, nowMicros, eventCount);
+    }
+
+    /** Returns the greatest {@code nowMicros} that was recorded, or 0. */
+    public long getLastEndMicros() {
+        return allThreads.stream().mapToLong(RecentSeconds::getLastEndMicros).max().orElse(0);
     }
 
     /** Returns the histogram of each second, in HdrHistogram's compressed encoding. */
@@ -81,8 +91,8 @@ public final class LatencyRecorder {
     }
 
     private void visitSeconds(long fromSecond, long toSecond, BiConsumer<Long, AbstractHistogram> visitor) {
+        allThreads.forEach(RecentSeconds::transferAll);
         synchronized (merged) {
-            allThreads.forEach(RecentSeconds::transferAll);
             merged.subMap(fromSecond, toSecond).forEach(visitor);
         }
     }
@@ -103,33 +113,70 @@ public final class LatencyRecorder {
                 total.getMaxValue() / 1000.0);
     }
 
-    /** One thread's histograms of the latest seconds, whose lock is contended only by a query. */
+    /**
+     * One thread's histograms of the latest seconds, whose lock is contended only by a query. The thread buffers its samples, since
+     * a lock and a histogram that has left the CPU cache cost more than the callback that is being measured.
+     */
     private final class RecentSeconds {
         private final long[] seconds = new long[RECENT_SECOND_COUNT];
         private final Histogram[] histograms = Stream.generate(() -> new Histogram(SIGNIFICANT_DIGITS))
                 .limit(RECENT_SECOND_COUNT)
                 .toArray(Histogram[]::new);
 
-        void recordValues(long second, long latencyMicros, int count) {
-            int slot = (int) (second & (RECENT_SECOND_COUNT - 1));
-            if (seconds[slot] != second) {
-                synchronized (merged) {
-                    transferSlot(slot);
-                    seconds[slot] = second;
-                }
-            }
-            synchronized (this) {
-                histograms[slot].recordValueWithCount(latencyMicros, count);
+        private final long[] samples = new long[BUFFERED_SAMPLE_COUNT * SAMPLE_LONGS];
+
+        /** The end of the samples. Only the owning thread writes it. */
+        private final AtomicInteger endIndex = new AtomicInteger();
+
+        // Guarded by this.
+        private int recordedIndex;
+        private long lastEndMicros;
+
+        void addSample(long dueMicros, long nowMicros, int eventCount) {
+            int index = endIndex.getPlain();
+            samples[index] = dueMicros;
+            samples[index + 1] = nowMicros;
+            samples[index + 2] = eventCount;
+            endIndex.setRelease(index + SAMPLE_LONGS);
+            if (index + SAMPLE_LONGS == samples.length) {
+                emptyBuffer();
             }
         }
 
-        void transferAll() {
+        synchronized long getLastEndMicros() {
+            recordSamples();
+            return lastEndMicros;
+        }
+
+        synchronized void transferAll() {
+            recordSamples();
             for (int slot = 0; slot < RECENT_SECOND_COUNT; slot++) {
                 transferSlot(slot);
             }
         }
 
-        private synchronized void transferSlot(int slot) {
+        private synchronized void emptyBuffer() {
+            recordSamples();
+            recordedIndex = 0;
+            endIndex.set(0);
+        }
+
+        private void recordSamples() {
+            for (int limitIndex = endIndex.get(); recordedIndex < limitIndex; recordedIndex += SAMPLE_LONGS) {
+                long dueMicros = samples[recordedIndex];
+                long endMicros = samples[recordedIndex + 1];
+                long second = dueMicros / 1_000_000;
+                int slot = (int) (second & (RECENT_SECOND_COUNT - 1));
+                if (seconds[slot] != second) {
+                    transferSlot(slot);
+                    seconds[slot] = second;
+                }
+                histograms[slot].recordValueWithCount(Math.max(0, endMicros - dueMicros), samples[recordedIndex + 2]);
+                lastEndMicros = Math.max(lastEndMicros, endMicros);
+            }
+        }
+
+        private void transferSlot(int slot) {
             if (histograms[slot].getTotalCount() > 0) {
                 mergeHistogram(seconds[slot], histograms[slot]);
                 histograms[slot].reset();

@@ -56,7 +56,6 @@ public final class LoadGenerator implements AppendCallback {
     private final AtomicIntegerArray acknowledgedCounts;
     private final LongAdder sentValueBytes = new LongAdder();
     private final LongAdder refusalCount = new LongAdder();
-    private final LongAccumulator lastAcknowledgementMicros = new LongAccumulator(Math::max, 0);
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
     private final List<Thread> threads = new ArrayList<>();
     private volatile long endMicros = Long.MAX_VALUE;
@@ -192,7 +191,7 @@ public final class LoadGenerator implements AppendCallback {
 
     /** Returns the time of the latest acknowledgement on the run's clock, or 0 before the first. */
     public long getLastAcknowledgementMicros() {
-        return lastAcknowledgementMicros.get();
+        return appendLatencies.getLastEndMicros();
     }
 
     public long getSentValueBytes() {
@@ -213,9 +212,7 @@ public final class LoadGenerator implements AppendCallback {
         int counterIndex = (int) (context & ((1 << COUNTER_INDEX_BITS) - 1));
         // A key has one writer, whose callbacks run on one thread.
         acknowledgedCounts.setRelease(counterIndex, acknowledgedCounts.getPlain(counterIndex) + 1);
-        long nowMicros = clock.getMicros();
-        appendLatencies.recordLatency(context >>> COUNTER_INDEX_BITS, nowMicros);
-        lastAcknowledgementMicros.accumulate(nowMicros);
+        appendLatencies.recordLatency(context >>> COUNTER_INDEX_BITS, clock.getMicros());
     }
 
     private void joinThreads() throws InterruptedException {

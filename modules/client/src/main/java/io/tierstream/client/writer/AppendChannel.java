@@ -368,20 +368,14 @@ final class AppendChannel implements OwnerConnection.Listener {
         for (SegmentQueue queue : selectedQueues) {
             length += queue.getSelectedBytes();
             requestEventCount += queue.getSelectedEventCount();
+            sentBatches.addBatch(queue);
         }
-        var events = new PendingEvent[requestEventCount];
-        int eventIndex = 0;
-        for (SegmentQueue queue : selectedQueues) {
-            queue.copySelectedEvents(events, eventIndex);
-            eventIndex += queue.getSelectedEventCount();
-        }
-        prefetcher.prefetchRecords(events, requestEventCount);
+        sentBatches.prefetchLastRecords(prefetcher, requestEventCount);
         ByteBuf batches = loop.getAllocator().ioBuffer(length, length);
         long maxAgeNanos = 0;
         for (SegmentQueue queue : selectedQueues) {
-            maxAgeNanos = Math.max(maxAgeNanos, nowNanos - queue.getUnsentStartNanos());
-            int eventCount = queue.writeBatch(batches, nowNanos);
-            sentBatches.addBatch(queue, eventCount);
+            maxAgeNanos = Math.max(maxAgeNanos, nowNanos - queue.getFirstUnsentEvent().startNanos);
+            queue.writeBatch(batches, nowNanos);
             queue.scheduled = queue.hasSendableEvents();
             if (queue.scheduled) {
                 sendOrder.add(queue);
@@ -389,7 +383,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         }
         selectedQueues.clear();
         sentRequests.add(new SentRequest(
-                sentBatches.getEndNumber(), events, requestBytes, nowNanos - maxAgeNanos, nowNanos));
+                sentBatches.getEndNumber(), requestEventCount, requestBytes, nowNanos - maxAgeNanos, nowNanos));
         window.recordRequest(requestBytes);
         pacer.recordRequest(requestEventCount);
         boolean packed = length < requestBytes;
@@ -414,7 +408,7 @@ final class AppendChannel implements OwnerConnection.Listener {
             openHandles.set(handle);
             connection.send(new OpenWriter(handle, writer.getSession(), writer.isSelfThrottled()));
         }
-        Bytes dictionary = queue.getUnsentDictionary();
+        Bytes dictionary = queue.getFirstUnsentEvent().getDictionary();
         if (dictionary == null) {
             return true;
         }
@@ -439,7 +433,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         sentBatches.prefetchQueues(prefetcher, result.batchCount());
         while (!sentRequests.isEmpty() && sentRequests.element().endNumber() <= result.batchCount()) {
             SentRequest request = sentRequests.remove();
-            prefetcher.prefetchEvents(request.events(), request.events().length);
+            sentBatches.removeEvents(prefetcher, request.eventCount());
             window.recordResult(
                     request.byteCount(),
                     acceptedFraction,

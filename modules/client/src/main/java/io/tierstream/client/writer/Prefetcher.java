@@ -31,20 +31,22 @@ final class Prefetcher {
         loadedSum = sum;
     }
 
-    /** Loads the first {@code count} of {@code events}. */
-    void prefetchEvents(PendingEvent[] events, int count) {
+    /** Does the same for a ring of events. */
+    void prefetchEvents(@Nullable PendingEvent[] ring, long firstNumber, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += events[index].loadFields();
+            PendingEvent event = ring[(int) (firstNumber + index) & (ring.length - 1)];
+            sum += event == null ? 0 : event.loadFields();
         }
         loadedSum = sum;
     }
 
-    /** Loads the records of the first {@code count} of {@code events}. */
-    void prefetchRecords(PendingEvent[] events, int count) {
+    /** Does the same for the records of pending events. */
+    void prefetchRecords(@Nullable PendingEvent[] ring, long firstNumber, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += events[index].loadRecord();
+            PendingEvent event = ring[(int) (firstNumber + index) & (ring.length - 1)];
+            sum += event == null ? 0 : event.loadRecord();
         }
         loadedSum = sum;
     }

@@ -19,7 +19,7 @@ final class RequestTimer {
     private int unreportedCount;
 
     /** A request in flight. {@code endNumber} follows its last batch, and {@code startNanos} is that of its oldest event. */
-    record SentRequest(long endNumber, PendingEvent[] events, int byteCount, long startNanos, long sentNanos) {}
+    record SentRequest(long endNumber, int eventCount, int byteCount, long startNanos, long sentNanos) {}
 
     RequestTimer(EventLoop loop) {
         this.loop = loop;
@@ -46,7 +46,7 @@ final class RequestTimer {
                 replicaMicros,
                 syncMicros,
                 remainingMicros - containerMicros);
-        observer.onRequestCompleted(times, request.events.length);
+        observer.onRequestCompleted(times, request.eventCount);
         if (OUTLIERS.admitOutlier(times.getTotalNanos(), nowNanos)) {
             OUTLIERS.logOutlier(loop, times.getTotalNanos(), times.describeStages() + " containerId=" + containerId);
         }

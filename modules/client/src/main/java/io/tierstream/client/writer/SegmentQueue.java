@@ -120,15 +120,9 @@ final class SegmentQueue {
         return head;
     }
 
-    /** Returns when the first event of the next batch was appended. */
-    long getUnsentStartNanos() {
-        return Objects.requireNonNull(firstUnsent).startNanos;
-    }
-
-    /** Returns the dictionary of the next batch, or null if any will do. */
-    @Nullable
-    Bytes getUnsentDictionary() {
-        return Objects.requireNonNull(firstUnsent).getDictionary();
+    /** Returns the first event of the next batch, which must exist. */
+    PendingEvent getFirstUnsentEvent() {
+        return Objects.requireNonNull(firstUnsent);
     }
 
     /** Returns when the queue last made progress. Unless it is stalled, its turn comes nearer with any progress of its channel. */
@@ -279,17 +273,8 @@ final class SegmentQueue {
         return selectedEventCount;
     }
 
-    /** Copies the selected events to {@code destination}, from {@code startIndex}. */
-    void copySelectedEvents(PendingEvent[] destination, int startIndex) {
-        PendingEvent event = firstUnsent;
-        for (int index = 0; index < selectedEventCount; index++) {
-            destination[startIndex + index] = Objects.requireNonNull(event);
-            event = event.next;
-        }
-    }
-
-    /** Writes the selected batch, and returns its event count. */
-    int writeBatch(ByteBuf output, long nowNanos) {
+    /** Writes the selected batch. */
+    void writeBatch(ByteBuf output, long nowNanos) {
         PendingEvent first = Objects.requireNonNull(firstUnsent);
         int batchIndex = output.writerIndex();
         int minStamp = stamp;
@@ -318,7 +303,6 @@ final class SegmentQueue {
         if (state == State.PROBE_DUE) {
             state = State.PROBE_SENT;
         }
-        return selectedEventCount;
     }
 
     /** Handles the acknowledgement of the current attempt's oldest batch in flight. */

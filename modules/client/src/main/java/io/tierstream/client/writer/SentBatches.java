@@ -1,5 +1,6 @@
 package io.tierstream.client.writer;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,12 @@ final class SentBatches {
     private int[] eventCounts = new int[INITIAL_CAPACITY];
     private long firstNumber;
     private long endNumber;
+
+    /** The events of the batches, only for prefetching. One of an abandoned attempt may have been reused. */
+    private @Nullable PendingEvent[] events = new PendingEvent[INITIAL_CAPACITY];
+
+    private long firstEventNumber;
+    private long endEventNumber;
 
     long getFirstNumber() {
         return firstNumber;
@@ -32,8 +39,14 @@ final class SentBatches {
         return firstNumber == endNumber;
     }
 
-    /** Records a batch of the current attempt of {@code queue}. */
-    void addBatch(SegmentQueue queue, int eventCount) {
+    /** Records the selected batch of {@code queue}. */
+    void addBatch(SegmentQueue queue) {
+        int eventCount = queue.getSelectedEventCount();
+        PendingEvent event = queue.getFirstUnsentEvent();
+        for (int count = 0; count < eventCount; count++) {
+            addEvent(Objects.requireNonNull(event));
+            event = event.next;
+        }
         if (endNumber - firstNumber == queues.length) {
             doubleCapacity();
         }
@@ -54,6 +67,30 @@ final class SentBatches {
     /** Prefetches the queues of the batches below {@code batchCount}. */
     void prefetchQueues(Prefetcher prefetcher, long batchCount) {
         prefetcher.prefetchQueues(queues, firstNumber, (int) (batchCount - firstNumber));
+    }
+
+    /** Prefetches the records of the last {@code eventCount} events. */
+    void prefetchLastRecords(Prefetcher prefetcher, int eventCount) {
+        prefetcher.prefetchRecords(events, endEventNumber - eventCount, eventCount);
+    }
+
+    /** Prefetches the oldest {@code eventCount} events, and forgets them. */
+    void removeEvents(Prefetcher prefetcher, int eventCount) {
+        prefetcher.prefetchEvents(events, firstEventNumber, eventCount);
+        for (int count = 0; count < eventCount; count++) {
+            events[(int) firstEventNumber++ & (events.length - 1)] = null;
+        }
+    }
+
+    private void addEvent(PendingEvent event) {
+        if (endEventNumber - firstEventNumber == events.length) {
+            @Nullable PendingEvent[] newEvents = new PendingEvent[2 * events.length];
+            for (long number = firstEventNumber; number < endEventNumber; number++) {
+                newEvents[(int) number & (newEvents.length - 1)] = events[(int) number & (events.length - 1)];
+            }
+            events = newEvents;
+        }
+        events[(int) endEventNumber++ & (events.length - 1)] = event;
     }
 
     /** Removes the oldest batch, and returns its event count. */
