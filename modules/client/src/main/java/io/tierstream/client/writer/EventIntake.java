@@ -78,8 +78,7 @@ public final class EventIntake {
     /** Accepts an event regardless of space, or throws {@code INVALID_ARGUMENT} unless {@code sequence} exceeds the last one. */
     public void addEvent(long sequence, EncodedEvent source, AppendCallback callback, long context) {
         checkSequence(sequence);
-        PendingEvent event = slabs.storeRecord(source, credits.estimatePendingBytes());
-        event.initialize(sequence, source.getLength(), source.getPlainLength(), callback, context);
+        PendingEvent event = slabs.storeEvent(source, credits.estimatePendingBytes(), sequence, callback, context);
         BufferCredits.Account account = credits.chargeEvent(source);
         if (account != null) {
             event.account = account;
@@ -91,7 +90,7 @@ public final class EventIntake {
     void addRecord(long sequence, byte[] record, AppendCallback callback, long context) {
         checkSequence(sequence);
         var event = new PendingEvent(new EventSlab(record, null));
-        event.initialize(sequence, record.length, record.length, callback, context);
+        event.initialize(event.slab, sequence, record.length, record.length, callback, context);
         credits.chargeBytes(event.getBufferBytes());
         listEvent(event, null, 0);
     }

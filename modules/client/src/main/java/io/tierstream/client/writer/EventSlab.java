@@ -1,5 +1,6 @@
 package io.tierstream.client.writer;
 
+import io.tierstream.client.AppendCallback;
 import io.tierstream.protocol.model.Bytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,13 @@ final class EventSlab {
     /** That of all packed values in the slab. If it is null, all are plain. */
     @Nullable
     Bytes dictionary;
+
+    /**
+     * That of the first event, and of all that name no other. Storing a reference in an event makes the collector's barrier read it,
+     * and the appending thread would wait for that cache miss.
+     */
+    @Nullable
+    AppendCallback callback;
 
     /** The events that the loop has received and not completed. Confined to the loop. */
     int pendingCount;
@@ -46,7 +54,7 @@ final class EventSlab {
     }
 
     boolean hasSpace(int recordLength) {
-        return usedBytes + recordLength <= bytes.length;
+        return usedBytes + recordLength <= POOLED_BYTES;
     }
 
     /** Copies the first {@code length} bytes of {@code record}, and returns an event that refers to the copy. */
@@ -72,6 +80,7 @@ final class EventSlab {
             PendingEvent event = events[index];
             if (event.isPending()) {
                 event.slab = new EventSlab(event.copyRecord(), dictionary);
+                event.slab.callback = callback;
                 event.recordIndex = 0;
             }
         }
@@ -80,6 +89,7 @@ final class EventSlab {
     /** Prepares a pooled slab without pending events for reuse. */
     void clear() {
         dictionary = null;
+        callback = null;
         eventCount = 0;
         usedBytes = 0;
     }

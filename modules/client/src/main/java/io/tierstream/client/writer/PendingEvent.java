@@ -28,7 +28,9 @@ final class PendingEvent {
     /** The length of the record with a plain value, which is what limits count. */
     private int plainLength;
 
+    /** Null if it is that of the slab. */
     private @Nullable AppendCallback callback;
+
     private boolean pending;
     private long context;
     long sequence;
@@ -55,12 +57,17 @@ final class PendingEvent {
         this.slab = slab;
     }
 
-    /** Makes this a new event, whose record is already in its slab. */
-    void initialize(long newSequence, int length, int newPlainLength, AppendCallback newCallback, long newContext) {
+    /** Makes this a new event, whose record is already in {@code ownSlab}. It reads no field, since that would miss the cache. */
+    @SuppressWarnings("ReferenceEquality") // A callback may define equality.
+    void initialize(EventSlab ownSlab, long newSequence, int length, int newPlainLength, AppendCallback newCallback, long newContext) {
         sequence = newSequence;
         recordLength = length;
         plainLength = newPlainLength;
-        callback = newCallback;
+        if (ownSlab.callback == null) {
+            ownSlab.callback = newCallback;
+        } else if (ownSlab.callback != newCallback) {
+            callback = newCallback;
+        }
         context = newContext;
         pending = true;
         inDoubt = false;
@@ -121,15 +128,21 @@ final class PendingEvent {
         return EncodedEvent.OVERHEAD_BYTES + plainLength;
     }
 
+    private AppendCallback getCallback() {
+        return Objects.requireNonNull(callback == null ? slab.callback : callback);
+    }
+
     boolean isWithdrawn() {
-        return callback instanceof WithdrawableCallback withdrawable && withdrawable.isWithdrawn();
+        return getCallback() instanceof WithdrawableCallback withdrawable && withdrawable.isWithdrawn();
     }
 
     /** Runs the caller's callback, whose failure must not affect other events. */
     void complete(@Nullable TierstreamException error) {
-        AppendCallback completedCallback = callback;
+        AppendCallback completedCallback = getCallback();
         pending = false;
-        callback = null;
+        if (callback != null) {
+            callback = null;
+        }
         next = null; // A dead event in the old generation would otherwise keep all later ones alive.
         slab.pendingCount--;
         if (account != null) {
@@ -137,7 +150,7 @@ final class PendingEvent {
             account = null;
         }
         try {
-            Objects.requireNonNull(completedCallback).onComplete(context, error);
+            completedCallback.onComplete(context, error);
         } catch (Throwable exception) { // Other JVM languages throw checked exceptions, and tests throw errors.
             LOGGER.warn("The append callback for sequence={} threw an exception", sequence, exception);
         }

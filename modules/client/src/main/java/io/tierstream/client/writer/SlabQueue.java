@@ -1,5 +1,6 @@
 package io.tierstream.client.writer;
 
+import io.tierstream.client.AppendCallback;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -29,20 +30,24 @@ final class SlabQueue {
         this.pool = pool;
     }
 
-    /** Returns an event with a copy of the record in {@code source}. The loop must receive the events in the order of these calls. */
+    /** Returns a pending event with a copy of the record in {@code source}. The loop must receive the events in the order of these calls. */
     @SuppressWarnings("ReferenceEquality") // Each offer of a dictionary is a new instance.
-    PendingEvent storeRecord(EncodedEvent source, long pendingBytes) {
+    PendingEvent storeEvent(EncodedEvent source, long pendingBytes, long sequence, AppendCallback callback, long context) {
         int length = source.getLength();
         EventSlab slab = openSlab;
         if (slab == null || !slab.hasSpace(length) || slab.dictionary != source.getDictionary()) {
             if (length > MAX_RECORD_BYTES || pendingBytes < MIN_PENDING_BYTES) {
-                return new PendingEvent(new EventSlab(source.takeRecord(), source.getDictionary()));
+                var event = new PendingEvent(new EventSlab(source.takeRecord(), source.getDictionary()));
+                event.initialize(event.slab, sequence, length, source.getPlainLength(), callback, context);
+                return event;
             }
             slab = pool.acquireSlab();
             slab.dictionary = source.getDictionary();
             openSlab = slab;
         }
-        return slab.addRecord(source.getArray(), length);
+        PendingEvent event = slab.addRecord(source.getArray(), length);
+        event.initialize(slab, sequence, length, source.getPlainLength(), callback, context);
+        return event;
     }
 
     /** Counts an event that the loop has received. */

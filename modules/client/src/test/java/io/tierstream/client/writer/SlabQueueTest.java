@@ -53,8 +53,7 @@ class SlabQueueTest {
     private PendingEvent storeEvent(long pendingBytes) {
         EncodedEvent source = EncodedEvent.encodeEvent(
                 new ValuePacker(1), null, new byte[1000], EventRecord.NO_EVENT_TIME, List.of());
-        PendingEvent event = slabs.storeRecord(source, pendingBytes);
-        event.initialize(0, source.getLength(), source.getPlainLength(), (context, error) -> {}, 0);
+        PendingEvent event = slabs.storeEvent(source, pendingBytes, 0, (context, error) -> {}, 0);
         slabs.retainEvent(event);
         return event;
     }
