@@ -51,7 +51,10 @@ public final class LatencyRecorder {
 
     /** Returns the greatest {@code nowMicros} that was recorded, or 0. */
     public long getLastEndMicros() {
-        return allThreads.stream().mapToLong(RecentSeconds::getLastEndMicros).max().orElse(0);
+        return allThreads.stream()
+                .mapToLong(RecentSeconds::getLastEndMicros)
+                .max()
+                .orElse(0);
     }
 
     /** Returns the histogram of each second, in HdrHistogram's compressed encoding. */

@@ -2,11 +2,8 @@ package io.tierstream.client.writer;
 
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
-import io.tierstream.client.cluster.SegmentMap;
-import io.tierstream.protocol.model.KeyRouter;
 import io.tierstream.protocol.model.SegmentInfo;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,15 +1,15 @@
 package io.tierstream.client.writer;
 
+import io.tierstream.client.cluster.SegmentMap;
 import io.tierstream.protocol.codec.PackedValue;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.event.Header;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.KeyRouter;
 import io.tierstream.protocol.model.SegmentInfo;
 import java.util.Arrays;
-import io.tierstream.client.cluster.SegmentMap;
 import java.util.List;
 import java.util.Objects;
-import io.tierstream.protocol.model.KeyRouter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,8 @@ public final class EncodedEvent {
 
     private static final int NOT_ROUTED = -1;
     private static final byte[] EMPTY = {};
-    private static final ThreadLocal<EncodedEvent> INSTANCES = ThreadLocal.withInitial(() -> new EncodedEvent(new EventRouter()));
+    private static final ThreadLocal<EncodedEvent> INSTANCES =
+            ThreadLocal.withInitial(() -> new EncodedEvent(new EventRouter()));
 
     private byte[] array = EMPTY;
     private int length;

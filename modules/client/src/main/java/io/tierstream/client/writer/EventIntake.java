@@ -1,13 +1,13 @@
 package io.tierstream.client.writer;
 
 import io.tierstream.client.AppendCallback;
+import io.tierstream.client.cluster.SegmentMap;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.event.Header;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRouter;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
-import io.tierstream.client.cluster.SegmentMap;
-import io.tierstream.protocol.model.KeyRouter;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -59,7 +59,13 @@ final class PendingEvent {
 
     /** Makes this a new event, whose record is already in {@code ownSlab}. It reads no field, since that would miss the cache. */
     @SuppressWarnings("ReferenceEquality") // A callback may define equality.
-    void initialize(EventSlab ownSlab, long newSequence, int length, int newPlainLength, AppendCallback newCallback, long newContext) {
+    void initialize(
+            EventSlab ownSlab,
+            long newSequence,
+            int length,
+            int newPlainLength,
+            AppendCallback newCallback,
+            long newContext) {
         sequence = newSequence;
         recordLength = length;
         plainLength = newPlainLength;

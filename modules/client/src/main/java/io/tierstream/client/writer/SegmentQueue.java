@@ -3,7 +3,6 @@ package io.tierstream.client.writer;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.AppendBatch;
 import io.tierstream.protocol.message.Message.Failure;
-import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.TierstreamException;

@@ -32,7 +32,8 @@ final class SlabQueue {
 
     /** Returns a pending event with a copy of the record in {@code source}. The loop must receive the events in the order of these calls. */
     @SuppressWarnings("ReferenceEquality") // Each offer of a dictionary is a new instance.
-    PendingEvent storeEvent(EncodedEvent source, long pendingBytes, long sequence, AppendCallback callback, long context) {
+    PendingEvent storeEvent(
+            EncodedEvent source, long pendingBytes, long sequence, AppendCallback callback, long context) {
         int length = source.getLength();
         EventSlab slab = openSlab;
         if (slab == null || !slab.hasSpace(length) || slab.dictionary != source.getDictionary()) {

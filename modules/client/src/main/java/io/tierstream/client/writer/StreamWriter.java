@@ -27,7 +27,6 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -471,7 +470,8 @@ public final class StreamWriter {
                 }
             }
         }
-        removeQueues(supersededQueues).forEach(event -> getIntervalQueue(findIntervalIndex(event)).addEvent(event));
+        removeQueues(supersededQueues)
+                .forEach(event -> getIntervalQueue(findIntervalIndex(event)).addEvent(event));
         channels.closeUnusedChannels();
         for (SegmentInfo segment : learned) {
             SegmentQueue queue = queues.get(segment.segmentId());
