@@ -106,7 +106,6 @@ public final class TemplateDecoder {
 
     /** A step may read stale symbols beyond {@code symbolCount}, but the path then fails whatever they are. */
     private boolean followPath(Templates templates, byte[] input, byte[] output, int startIndex, int endIndex) {
-        byte[] symbols = this.symbols;
         Edge[] edges = templates.states[0].edges;
         int index = startIndex;
         int nextSymbol = 0;
