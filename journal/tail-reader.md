@@ -12,8 +12,7 @@ loop to a decoder, back to the loop and on to the polling thread.
 - **A batch records its positions in one array.** With 64 writers, nearly every event of a push has another segment, so the two hash maps of each batch had an entry
   for each event. This alone went from 0.13 to 0.06 µs and from 146 to 32 allocated bytes for each event, in the fastest of 301 passes on one thread.
 - **Dictionaries are found by comparison, not by their hash.** A thread that alternated between two hashed 1.3 KB for each value.
-- **An event still owns its arrays**, which is 1,314 allocated bytes for 1,056 of value. Decoding in the polling thread into a reused buffer would save that, but needs a second
-  reading API, and would make one thread carry both the decoding and the application. It was not built.
+- **An `Event` owns its arrays**, which is 1,314 allocated bytes for 1,056 of value. [A cursor](#a-cursor-instead-of-a-list) later avoided that.
 
 ## Results
 
@@ -30,3 +29,35 @@ The polling threads verify each event, and are not counted.
 
 Telemetry **misses** the budget of 1.5 µs. On one thread with warm caches, parsing, decoding and allocating take 0.6 µs, and the cut 0.06. The rest was not profiled. The candidates are
 the 8,000 wake-ups a second, which the rows without decoding also pay, and the writes of each value into memory that no cache holds.
+
+## A cursor instead of a list
+
+At 1,600,000 events/s, ten readers took 2.0 µs for each event, and their arrays kept the collector at 0.9 cores. A profile of one reader showed that much of it was no
+computation. The loop wrote each value into memory that no cache held, and the polling thread fetched it from another core to verify it.
+
+| Option | Outcome |
+| --- | --- |
+| Make `Event.value()` lazy | `Event` is a record, so programs with a record pattern would no longer compile. Not built |
+| Let `poll` decode on the caller's thread | It keeps the allocation, and limits a reader of zstd frames to one thread instead of eight. Not built |
+| A callback for each event | An exception in it needs a rule for the rest of the poll. Not built |
+| **`pollCursor`** | The loop copies a push to the heap, still packed, and notes where its records are. The caller decodes each value into one buffer, which stays in its cache |
+
+A reader leaves pushes encoded only after its last poll was for a cursor, so `poll` works as before. Paced readers, reader groups and history still create events.
+A push's array is not recycled: it is a fifth of the earlier allocation, and a cursor then needs no `close`.
+
+A quiet 32-core machine, 1,600,000 events/s, one run each. The second also has the [faster decoder](templates.md#the-second-pass) and the cheaper verification below, and had 0.8 cores of steal.
+
+| Cores | List | Cursor |
+| --- | --- | --- |
+| Loops and decoders | 2.11 | 0.70 |
+| Polling threads, with verification | 1.09 | 1.61 |
+| Young collections in the generator's process | 0.65 in an earlier run | 0.05 |
+
+## The benchmark's own work
+
+- Verification compared each key with a table of 40,000 arrays, at two cache misses. It now compares the digits with the key's index, and parses the stamp a word at a time.
+  In profiles on a busy machine, it fell from 0.44 µs to between 0.08 and 0.16, of which about 0.08 is the value now being in the cache.
+- The prepared readings are rows of one array instead of 131,072 arrays, so their loads no longer depend on each other: 0.89 µs, then 0.39. The bytes are the same.
+  What remains is the memory's latency for 16 cache lines. Huge pages saved another 0.03 to 0.06 µs on one thread, and were not kept.
+  A smaller pool would put repeats within reach of the compressor.
+- Formatting numbers a word at a time made no measurable difference to either payload.

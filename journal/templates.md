@@ -73,3 +73,37 @@ the sets that are never packed cost more CPU. The first dictionary reached a wri
 | `logs`, 600,000/s, with heavy CPU steal in both runs | 178, then 498 | 9.6, then 9.4 | 9.8, then 7.7 | 1,323, then 1,079 |
 
 The later `logs` run had twice the steal and acknowledged 576,000/s, so it does not show whether that set is faster.
+
+## The second pass
+
+In a loaded generator, encoding took 0.8 µs and decoding 0.55.
+
+**Roofline.** A telemetry event has 56 steps. The encoder cannot start a step before it has the length of the last field: a load, a subtraction, a mask, a count of zeros, a shift and an
+addition, which is 11 cycles. At 0.29 ns a cycle that is 0.18 µs, and copying the value and folding the symbols add about 0.06. The decoder's chain is 7 cycles, or 0.11 µs, plus 0.05.
+Both need a whole core for that. A hardware thread whose sibling is busy took 1.3 to 1.5 times as long, and under full load every sibling is. So the limits are about 0.34 and 0.22 µs.
+
+Each row was timed alternately with its parent in one process, as the median of 1,201 batches of 500 values, on a machine whose siblings were mostly busy. Nanoseconds:
+
+| Change | Telemetry | `logs` | Transit positions |
+| --- | --- | --- | --- |
+| Decoder: a loop for runs of numbers of up to 14 digits, and the trace only on request | 622 to 437 | 642 to 496 | 283 to 257 |
+| Encoder: that loop takes longer constants and numbers, and three probed bytes exclude most edges of a choice | 764 to 653 | 1,056 to 899 | 413 to 410 |
+| Encoder: no probes for two edges | 660 to 613 | 894 to 861 | 415 to 359 |
+| Encoder: find a field's end first, so that the loads of its words do not wait for each other | 613 to 561 | 861 to 795 | 359 to 369 |
+
+The last two came from removing members from the events, one kind at a time. A hexadecimal field had cost 37 ns, seven times a number, because every load of its step waited for the previous one.
+
+What failed, on telemetry:
+
+| Design | Encoding | Decoding |
+| --- | --- | --- |
+| The run of 44 numbers as generated Java source, with its constants in the code | 723 to 688, and in another process 684 to 647 | 545 to 457; the plain loop later reached the same |
+| That run as a tree of method handles with bound constants, 8 to 64 steps in each | 651 to 745, and up to 1,239 | 501 to 519, and up to 1,120 |
+| That run as an array of longs instead of linked edges | No change | No consistent change |
+| The likely edge of a choice in the inner loop | No change | Not tried |
+| Always tracing in the decoder's loop | | 5% slower, and 25% or more on `logs` and transit positions |
+
+The guess that generated code would halve the time was wrong: the runs wait for the length chain and for unaligned stores, not for the interpretation. It would also have needed a bytecode library
+in the client, and a compilation after each change of dictionary. These prototypes handled only the telemetry's graph, and were not committed.
+
+A format without decimal points and lengths would save an estimated 29 of 180 bytes. It adds work to each step of the encoder, the decoder and tiering's transcoder, and was not built.
