@@ -58,7 +58,10 @@ final class KeyIndexPass {
     private KeyIndexState state;
     private int batchSliceCount;
     private long readSliceCount;
-    private int remainingSegmentCount;
+    private long removedEntryCount;
+
+    /** Negative until the segments have been listed. */
+    private int remainingSegmentCount = -1;
 
     KeyIndexPass(CatalogContext context, IndexUpdater updater, Catalog catalog, TaskQueue readQueue, long streamId) {
         this.readQueue = readQueue;
@@ -80,8 +83,9 @@ final class KeyIndexPass {
     }
 
     String describeProgress() {
-        return "it has read %d slices of streamId=%d, and %d segments remain"
-                .formatted(readSliceCount, streamId, remainingSegmentCount);
+        return remainingSegmentCount < 0
+                ? "it has removed %d outdated entries of streamId=%d".formatted(removedEntryCount, streamId)
+                : "it has read %d slices of streamId=%d, and %d segments remain".formatted(readSliceCount, streamId, remainingSegmentCount);
     }
 
     private CompletableFuture<Void> removeOutdatedEntries(@Nullable KeyIndexState stored) {
@@ -118,6 +122,7 @@ final class KeyIndexPass {
                     var changes = new IndexChanges();
                     List<IndexEntry> removed =
                             entries.stream().filter(isOutdated).toList();
+                    removedEntryCount += removed.size();
                     removed.forEach(entry -> changes.removeEntry(entry.getKey()));
                     if (!removed.isEmpty() && state.keyCount() > 0) {
                         state = state.withKeyCount(state.keyCount() - removed.size());
