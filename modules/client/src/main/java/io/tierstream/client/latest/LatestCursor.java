@@ -147,7 +147,7 @@ final class LatestCursor {
     }
 
     private void addSegments(List<SegmentInfo> segments) {
-        boolean singleRoute = routingRange.start().getSuccessor().equals(routingRange.end());
+        boolean singleRoute = routingRange.isSingleKey();
         for (SegmentInfo segment : segments) {
             if (segment.range().overlaps(routingRange) && knownSegmentIds.add(segment.segmentId())) {
                 getSource(segment.containerId()).uncheckedIds.add(segment.segmentId());

@@ -36,6 +36,10 @@ public record KeyRange(Bytes start, @Nullable Bytes end) {
         return new KeyRange(prefix, Bytes.wrap(end));
     }
 
+    public boolean isSingleKey() {
+        return end != null && start.getSuccessor().equals(end);
+    }
+
     public boolean contains(Bytes key) {
         return contains(key.getArray(), key.getLength());
     }

@@ -1,5 +1,7 @@
 package io.tierstream.store.catalog;
 
+import java.util.Objects;
+
 import io.tierstream.chunk.KeyReader;
 import io.tierstream.chunk.PageIndex;
 import io.tierstream.chunk.SliceReader;
@@ -117,7 +119,7 @@ final class KeyIndexPass {
         var firstKey = new AtomicReference<>(range.firstKey());
         int maxCount = maxBatchCount + 1; // A page repeats the last entry of the previous one if that was kept.
         return Tasks.repeatWhileTrue(() -> context.index()
-                .findEntries(new IndexRange(firstKey.get(), range.lastKey()), _ -> true, maxCount)
+                .findEntries(new IndexRange(Objects.requireNonNull(firstKey.get()), range.lastKey()), _ -> true, maxCount)
                 .thenCompose(entries -> {
                     var changes = new IndexChanges();
                     List<IndexEntry> removed =

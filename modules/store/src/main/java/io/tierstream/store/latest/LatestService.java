@@ -110,7 +110,7 @@ public final class LatestService {
             return CompletableFuture.completedFuture(new LatestEvents(List.of(), null, List.of()));
         }
         getStream(request.streamId());
-        if (!isSingleKey(request.keys())) {
+        if (!request.keys().isSingleKey()) {
             reservation.addBytes(request.maxBytes()); // For the entries of the index.
         }
         return follower.findEvents(request.streamId(), request.keys(), request.maxBytes())
@@ -143,7 +143,7 @@ public final class LatestService {
         KeyTable.Page page = recent.page();
         StoredStream stream = getStream(request.streamId());
         // The log has the events of a key in append order, unless the key is in several partitions.
-        boolean found = isSingleKey(request.keys())
+        boolean found = request.keys().isSingleKey()
                 && !page.events().isEmpty()
                 && !stream.getInfo().config().isPartitioned();
         if (found || stream.getSliceTotals().storedBytes() == 0) {
@@ -202,9 +202,5 @@ public final class LatestService {
             throw new TierstreamException(ErrorCode.DATA_EXPIRED, "streamId=%d has been deleted".formatted(streamId));
         }
         return stream;
-    }
-
-    private static boolean isSingleKey(KeyRange keys) {
-        return keys.start().getSuccessor().equals(keys.end());
     }
 }
