@@ -1,7 +1,5 @@
 package io.tierstream.store.catalog;
 
-import java.util.Objects;
-
 import io.tierstream.chunk.KeyReader;
 import io.tierstream.chunk.PageIndex;
 import io.tierstream.chunk.SliceReader;
@@ -26,6 +24,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -87,7 +86,8 @@ final class KeyIndexPass {
     String describeProgress() {
         return remainingSegmentCount < 0
                 ? "it has removed %d outdated entries of streamId=%d".formatted(removedEntryCount, streamId)
-                : "it has read %d slices of streamId=%d, and %d segments remain".formatted(readSliceCount, streamId, remainingSegmentCount);
+                : "it has read %d slices of streamId=%d, and %d segments remain"
+                        .formatted(readSliceCount, streamId, remainingSegmentCount);
     }
 
     private CompletableFuture<Void> removeOutdatedEntries(@Nullable KeyIndexState stored) {
@@ -119,7 +119,8 @@ final class KeyIndexPass {
         var firstKey = new AtomicReference<>(range.firstKey());
         int maxCount = maxBatchCount + 1; // A page repeats the last entry of the previous one if that was kept.
         return Tasks.repeatWhileTrue(() -> context.index()
-                .findEntries(new IndexRange(Objects.requireNonNull(firstKey.get()), range.lastKey()), _ -> true, maxCount)
+                .findEntries(
+                        new IndexRange(Objects.requireNonNull(firstKey.get()), range.lastKey()), _ -> true, maxCount)
                 .thenCompose(entries -> {
                     var changes = new IndexChanges();
                     List<IndexEntry> removed =
