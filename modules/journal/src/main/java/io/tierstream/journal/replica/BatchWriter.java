@@ -1,5 +1,7 @@
 package io.tierstream.journal.replica;
 
+import io.tierstream.protocol.runtime.RateMeter;
+import io.tierstream.protocol.runtime.BatchPolicy;
 import static io.tierstream.journal.replica.BatchFormat.HEADER_BYTES;
 
 import io.netty.buffer.ByteBuf;
@@ -23,12 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchWriter {
     private static final int MAX_QUEUED_BATCH_COUNT = 16;
-
-    /**
-     * A write costs about six thread wake-ups whatever its size. So after a faster one, a partial batch waits for the rest of this
-     * interval, but no longer than that write took. See {@code journal/commit-latency.md}.
-     */
-    private static final long WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** An entry to write. The writer copies {@code content} and does not take ownership of it. */
     record Entry(int containerId, long writerEpoch, long index, long commitIndex, int checksum, ByteBuf content) {}
@@ -54,6 +50,7 @@ final class BatchWriter {
     private final FilePool pool;
     private final EntryIndex entryIndex;
     private final Runnable onSynced;
+    private final RateMeter byteRate;
     private final Deque<Batch> finishedBatches = new ArrayDeque<>();
     private final Deque<Batch> submittedBatches = new ArrayDeque<>();
     private final Deque<ByteBuf> spareBuffers = new ArrayDeque<>();
@@ -75,6 +72,7 @@ final class BatchWriter {
         this.entryIndex = entryIndex;
         this.onSynced = onSynced;
         this.nextWriteNanos = loop.getNanos();
+        this.byteRate = new RateMeter(loop.getNanos());
     }
 
     /** Continues the file that was active before a restart, so that repeated restarts use no space. */
@@ -258,9 +256,10 @@ final class BatchWriter {
         }
         submittedBatches.remove();
         long nowNanos = loop.getNanos();
-        long durationNanos = nowNanos - writeStartNanos;
-        nextWriteNanos = nowNanos + Math.min(durationNanos, WRITE_INTERVAL_NANOS - durationNanos);
-        if (durationNanos < WRITE_INTERVAL_NANOS) {
+        byteRate.recordCount(batch.buffer.readableBytes(), nowNanos);
+        long delayNanos = BatchPolicy.computeWriteDelayNanos(byteRate.getCountPerSecond(), nowNanos - writeStartNanos);
+        nextWriteNanos = nowNanos + delayNanos;
+        if (delayNanos > 0) {
             scheduleWrite();
         } else {
             startWrite();

@@ -3,8 +3,8 @@ package io.tierstream.protocol.runtime;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Chooses every deliberate delay on the append path: between a writer's requests, between a container's log entries, and between
- * its pushes to tail readers. It is a pure function of the load, which the delays do not change, so it cannot oscillate.
+ * Chooses every deliberate delay on the append path: between a writer's requests, between a container's log entries, between
+ * its pushes to tail readers, and between a replica's writes. It is a pure function of the load, which the delays do not change, so it cannot oscillate.
  *
  * <p>A stage that runs every {@code T} costs {@code cost / T} of CPU and adds {@code T / 2} of latency. The CPU of requests grows with the
  * writers, and is worth more as events fill the container, so their interval grows with the root of both. Beyond a few containers, it
@@ -43,6 +43,17 @@ public final class BatchPolicy {
 
     private static final int SLOW_NETWORK_EXTRA_PERCENT = 150;
 
+    /** The interval between a replica's writes. Each costs 250 µs of CPU, whatever its size. See journal/commit-latency.md. */
+    private static final long MIN_WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private static final long MAX_WRITE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(2500);
+
+    /** Bytes a second to one replica. */
+    private static final Ramp WRITE_RAMP = new Ramp(130_000_000, 230_000_000);
+
+    /** The least interval between entries, as a part of their time in a replica. More frequent ones would only share a write. */
+    private static final int CUT_PERCENT_OF_SYNC = 65;
+
     /** How long requests wait at a saturated container. The rest of a backlog stays in the writers, where a split need not resend it. */
     private static final long TOLERATED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
@@ -66,16 +77,18 @@ public final class BatchPolicy {
      *
      * @param connectionCount the connections that have appended recently
      * @param transitMicros the mean time of a commit besides its sync
+     * @param syncMicros the mean time of that sync
      */
-    public static Intervals computeIntervals(long eventsPerSecond, int connectionCount, long transitMicros) {
+    public static Intervals computeIntervals(long eventsPerSecond, int connectionCount, long transitMicros, long syncMicros) {
         long loadPercent = BUSY_RAMP.computeShare(BUSY_PERCENT, eventsPerSecond)
                 + SATURATION_RAMP.computeShare(100 - BUSY_PERCENT, eventsPerSecond);
         long networkPercent = 100 + SLOW_NETWORK_RAMP.computeShare(SLOW_NETWORK_EXTRA_PERCENT, transitMicros);
         long percent = loadPercent * networkPercent / 100;
         long requestNanos = (long) (REQUEST_INTERVAL_NANOS * Math.sqrt((double) connectionCount * eventsPerSecond));
+        long syncShareNanos = Math.min(TimeUnit.MICROSECONDS.toNanos(syncMicros) * CUT_PERCENT_OF_SYNC / 100, MAX_WRITE_INTERVAL_NANOS);
         return new Intervals(
-                BUSY_RAMP.computeShare(requestNanos, eventsPerSecond) * networkPercent / 100,
-                CUT_INTERVAL_NANOS * percent / 100,
+BUSY_RAMP.computeShare(requestNanos, eventsPerSecond) * networkPercent / 100,
+                Math.max(CUT_INTERVAL_NANOS * percent / 100, BUSY_RAMP.computeShare(syncShareNanos, eventsPerSecond)),
                 PUSH_INTERVAL_NANOS * percent / 100);
     }
 
@@ -95,6 +108,15 @@ public final class BatchPolicy {
     public static long computePushNanos(long pushNanos, int readerCount) {
         double factor = Math.max((double) readerCount / MAX_UNSCALED_READER_COUNT, 1);
         return Math.min((long) (pushNanos * factor), MAX_PUSH_INTERVAL_NANOS);
+    }
+
+    /**
+     * Returns how long a replica's partial batch waits after a write that took {@code writeNanos}: for the rest of the interval, but
+     * no longer than that write. So a slow disk never waits, and a fast one adds little.
+     */
+    public static long computeWriteDelayNanos(long bytesPerSecond, long writeNanos) {
+        long intervalNanos = MIN_WRITE_INTERVAL_NANOS + WRITE_RAMP.computeShare(MAX_WRITE_INTERVAL_NANOS - MIN_WRITE_INTERVAL_NANOS, bytesPerSecond);
+        return Math.max(0, Math.min(writeNanos, intervalNanos - writeNanos));
     }
 
     /** Returns the time whose deliveries a connection may have in flight, given its round trip without the wait at the container. */

@@ -7,6 +7,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BatchPolicyTest {
     @ParameterizedTest
+    @CsvSource({"10, 200, 200", "10, 700, 300", "10, 1200, 0", "180, 1200, 550", "300, 1000, 1000", "300, 2000, 500", "900, 4000, 0"})
+    void delaysAWriteForTheRestOfItsIntervalButNoLongerThanTheLastOneTook(long megabytesPerSecond, long writeMicros, long expectedMicros) {
+        assertThat(BatchPolicy.computeWriteDelayNanos(1_000_000 * megabytesPerSecond, 1000 * writeMicros)).isEqualTo(1000 * expectedMicros);
+    }
+
+    @ParameterizedTest
     @CsvSource({"2000, 0, 2000", "2000, 5, 2000", "2000, 15, 6000", "2000, 1000, 10000", "0, 1000, 0"})
     void lengthensThePushIntervalWithTheReaders(long baseMicros, int readerCount, long expectedMicros) {
         assertThat(BatchPolicy.computePushNanos(1000 * baseMicros, readerCount)).isEqualTo(1000 * expectedMicros);

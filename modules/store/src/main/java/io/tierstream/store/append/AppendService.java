@@ -1,5 +1,6 @@
 package io.tierstream.store.append;
 
+import io.tierstream.protocol.model.AppendTimes;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.message.SegmentMessage.QuotaShare;
 import io.tierstream.protocol.model.Bytes;
@@ -103,7 +104,8 @@ public final class AppendService {
 
     /** Resumes paused connections in round-robin order. */
     public void onCommitted() {
-        batchingMeter.recordCommit(context.writer().getCommitMeter().getTransitMicros());
+        AppendTimes times = context.writer().getCommitMeter().getQuorumTimes();
+        batchingMeter.recordCommit(times.replicaMicros(), times.syncMicros());
         gate.onCommitted();
     }
 

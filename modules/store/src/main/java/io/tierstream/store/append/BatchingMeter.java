@@ -8,10 +8,11 @@ final class BatchingMeter {
     private static final int MEAN_COMMIT_COUNT = 128;
 
     /** Keeps one stall from raising the mean for long. */
-    private static final long MAX_TRANSIT_MICROS = 20_000;
+    private static final long MAX_STAGE_MICROS = 20_000;
 
     private final RateMeter eventRate;
     private long meanTransitMicros;
+    private long meanSyncMicros;
     private int windowNumber = 1;
     private int connectionCount;
     private BatchPolicy.Intervals intervals = BatchPolicy.Intervals.NONE;
@@ -26,8 +27,13 @@ final class BatchingMeter {
     }
 
     /** Counts a commit that took {@code transitMicros} besides its sync. */
-    void recordCommit(long transitMicros) {
-        meanTransitMicros += (Math.min(transitMicros, MAX_TRANSIT_MICROS) - meanTransitMicros) / MEAN_COMMIT_COUNT;
+    void recordCommit(long transitMicros, long syncMicros) {
+        meanTransitMicros = updateMean(meanTransitMicros, transitMicros);
+        meanSyncMicros = updateMean(meanSyncMicros, syncMicros);
+    }
+
+    private static long updateMean(long meanMicros, long micros) {
+        return meanMicros + (Math.min(micros, MAX_STAGE_MICROS) - meanMicros) / MEAN_COMMIT_COUNT;
     }
 
     /** Counts a connection once in each window of the rate. It passes the result of its previous call, and 0 at first. */
@@ -38,7 +44,7 @@ final class BatchingMeter {
 
     void recordEvents(int eventCount, long nowNanos) {
         if (eventRate.recordCount(eventCount, nowNanos)) {
-            intervals = BatchPolicy.computeIntervals(eventRate.getCountPerSecond(), connectionCount, meanTransitMicros);
+            intervals = BatchPolicy.computeIntervals(eventRate.getCountPerSecond(), connectionCount, meanTransitMicros, meanSyncMicros);
             connectionCount = 0;
             windowNumber++;
         }

@@ -72,9 +72,9 @@ public final class CommitMeter {
         return commitNanos - commitCutNanos;
     }
 
-    /** Returns the part of {@link #getQuorumNanos} that was not the sync. */
-    public int getTransitMicros() {
-        return splitDuration(commitCutNanos, commitCutNanos).replicaMicros();
+    /** Returns the stages of {@link #getQuorumNanos}. */
+    public AppendTimes getQuorumTimes() {
+        return splitDuration(commitCutNanos, commitCutNanos);
     }
 
     /** Returns the stages of a request that arrived at {@code arrivalNanos}, and that the latest commit has completed. */

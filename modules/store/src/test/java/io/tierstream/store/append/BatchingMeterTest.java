@@ -42,12 +42,24 @@ class BatchingMeterTest {
     void lengthensTheIntervalsWithTheTransitTimeOnlyWhileBusy(
             int eventsPerMilli, int transitMicros, int expectedPercent) {
         for (int index = 0; index < 1000; index++) {
-            meter.recordCommit(transitMicros);
+            meter.recordCommit(transitMicros, 0);
         }
 
         recordOneSecond(eventsPerMilli, 1);
 
         assertIntervals(expectedPercent);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, 1000, 1000, 1000", "300, 3000, 1850, 1950", "300, 15000, 2500, 2500", "5, 15000, 0, 0"})
+    void cutsLessOftenForSlowSyncsOnlyWhileBusy(int eventsPerMilli, int syncMicros, long minMicros, long maxMicros) {
+        for (int index = 0; index < 1000; index++) {
+            meter.recordCommit(0, syncMicros);
+        }
+
+        recordOneSecond(eventsPerMilli, 1);
+
+        assertThat(meter.getIntervals().cutNanos()).isBetween(1000 * minMicros, 1000 * maxMicros);
     }
 
     private void assertIntervals(long expectedPercent) {
