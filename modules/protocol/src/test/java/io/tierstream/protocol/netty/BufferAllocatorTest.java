@@ -93,7 +93,7 @@ class BufferAllocatorTest {
         IntStream.range(0, 20_000).parallel().forEach(number -> {
             ByteBuf buffer =
                     allocator.directBuffer((64 << 10) + (number % 7 << 14)).writeInt(number);
-            Thread.yield();
+            Thread.onSpinWait();
             assertThat(buffer.readInt()).isEqualTo(number);
             buffer.release();
         });
