@@ -1,20 +1,19 @@
 package io.tierstream.journal.replica;
 
-import io.tierstream.protocol.runtime.RateMeter;
-import io.tierstream.protocol.runtime.BatchPolicy;
 import static io.tierstream.journal.replica.BatchFormat.HEADER_BYTES;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.protocol.codec.Checksums;
+import io.tierstream.protocol.runtime.BatchPolicy;
 import io.tierstream.protocol.runtime.Disk;
 import io.tierstream.protocol.runtime.Disk.Write;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.RateMeter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -79,15 +79,17 @@ public final class BatchPolicy {
      * @param transitMicros the mean time of a commit besides its sync
      * @param syncMicros the mean time of that sync
      */
-    public static Intervals computeIntervals(long eventsPerSecond, int connectionCount, long transitMicros, long syncMicros) {
+    public static Intervals computeIntervals(
+            long eventsPerSecond, int connectionCount, long transitMicros, long syncMicros) {
         long loadPercent = BUSY_RAMP.computeShare(BUSY_PERCENT, eventsPerSecond)
                 + SATURATION_RAMP.computeShare(100 - BUSY_PERCENT, eventsPerSecond);
         long networkPercent = 100 + SLOW_NETWORK_RAMP.computeShare(SLOW_NETWORK_EXTRA_PERCENT, transitMicros);
         long percent = loadPercent * networkPercent / 100;
         long requestNanos = (long) (REQUEST_INTERVAL_NANOS * Math.sqrt((double) connectionCount * eventsPerSecond));
-        long syncShareNanos = Math.min(TimeUnit.MICROSECONDS.toNanos(syncMicros) * CUT_PERCENT_OF_SYNC / 100, MAX_WRITE_INTERVAL_NANOS);
+        long syncShareNanos = Math.min(
+                TimeUnit.MICROSECONDS.toNanos(syncMicros) * CUT_PERCENT_OF_SYNC / 100, MAX_WRITE_INTERVAL_NANOS);
         return new Intervals(
-BUSY_RAMP.computeShare(requestNanos, eventsPerSecond) * networkPercent / 100,
+                BUSY_RAMP.computeShare(requestNanos, eventsPerSecond) * networkPercent / 100,
                 Math.max(CUT_INTERVAL_NANOS * percent / 100, BUSY_RAMP.computeShare(syncShareNanos, eventsPerSecond)),
                 PUSH_INTERVAL_NANOS * percent / 100);
     }
@@ -115,7 +117,8 @@ BUSY_RAMP.computeShare(requestNanos, eventsPerSecond) * networkPercent / 100,
      * no longer than that write. So a slow disk never waits, and a fast one adds little.
      */
     public static long computeWriteDelayNanos(long bytesPerSecond, long writeNanos) {
-        long intervalNanos = MIN_WRITE_INTERVAL_NANOS + WRITE_RAMP.computeShare(MAX_WRITE_INTERVAL_NANOS - MIN_WRITE_INTERVAL_NANOS, bytesPerSecond);
+        long intervalNanos = MIN_WRITE_INTERVAL_NANOS
+                + WRITE_RAMP.computeShare(MAX_WRITE_INTERVAL_NANOS - MIN_WRITE_INTERVAL_NANOS, bytesPerSecond);
         return Math.max(0, Math.min(writeNanos, intervalNanos - writeNanos));
     }
 

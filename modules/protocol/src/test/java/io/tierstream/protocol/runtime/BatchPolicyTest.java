@@ -7,9 +7,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BatchPolicyTest {
     @ParameterizedTest
-    @CsvSource({"10, 200, 200", "10, 700, 300", "10, 1200, 0", "180, 1200, 550", "300, 1000, 1000", "300, 2000, 500", "900, 4000, 0"})
-    void delaysAWriteForTheRestOfItsIntervalButNoLongerThanTheLastOneTook(long megabytesPerSecond, long writeMicros, long expectedMicros) {
-        assertThat(BatchPolicy.computeWriteDelayNanos(1_000_000 * megabytesPerSecond, 1000 * writeMicros)).isEqualTo(1000 * expectedMicros);
+    @CsvSource({
+        "10, 200, 200",
+        "10, 700, 300",
+        "10, 1200, 0",
+        "180, 1200, 550",
+        "300, 1000, 1000",
+        "300, 2000, 500",
+        "900, 4000, 0"
+    })
+    void delaysAWriteForTheRestOfItsIntervalButNoLongerThanTheLastOneTook(
+            long megabytesPerSecond, long writeMicros, long expectedMicros) {
+        assertThat(BatchPolicy.computeWriteDelayNanos(1_000_000 * megabytesPerSecond, 1000 * writeMicros))
+                .isEqualTo(1000 * expectedMicros);
     }
 
     @ParameterizedTest

@@ -1,8 +1,8 @@
 package io.tierstream.store.append;
 
-import io.tierstream.protocol.model.AppendTimes;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.message.SegmentMessage.QuotaShare;
+import io.tierstream.protocol.model.AppendTimes;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;

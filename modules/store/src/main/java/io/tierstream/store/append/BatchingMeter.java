@@ -44,7 +44,8 @@ final class BatchingMeter {
 
     void recordEvents(int eventCount, long nowNanos) {
         if (eventRate.recordCount(eventCount, nowNanos)) {
-            intervals = BatchPolicy.computeIntervals(eventRate.getCountPerSecond(), connectionCount, meanTransitMicros, meanSyncMicros);
+            intervals = BatchPolicy.computeIntervals(
+                    eventRate.getCountPerSecond(), connectionCount, meanTransitMicros, meanSyncMicros);
             connectionCount = 0;
             windowNumber++;
         }
