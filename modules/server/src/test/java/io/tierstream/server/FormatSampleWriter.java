@@ -1,6 +1,7 @@
 package io.tierstream.server;
 
 import static io.tierstream.server.SampleCluster.MAIN_STREAM;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +21,8 @@ import io.tierstream.protocol.model.Permission;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.DeclaredColumn;
+import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.Token;
 import io.tierstream.store.catalog.CatalogManifest;
@@ -38,6 +41,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -57,10 +61,11 @@ class FormatSampleWriter {
     private static final int FIRST_PORT = 8380;
 
     private static final String TOPIC = "partitioned";
+    private static final String COLUMNS_STREAM = "columns";
     private static final String TRUNCATED_STREAM = "truncated";
 
     /** Enough streams with little data to share a chunk. */
-    private static final List<String> SMALL_STREAMS = List.of("hashed", TOPIC, TRUNCATED_STREAM, "small-1", "small-2");
+    private static final List<String> SMALL_STREAMS = List.of("hashed", TOPIC, TRUNCATED_STREAM, "small-1", COLUMNS_STREAM);
 
     @TempDir
     Path directory;
@@ -107,6 +112,9 @@ class FormatSampleWriter {
         for (String name : List.of("snapshot.", "-shared.parquet", ".pages", "lineage/")) {
             assertThat(findFiles(name)).as(name).isNotEmpty();
         }
+        assertThat(findFiles(".parquet"))
+                .as("a chunk with a slice of version 2, whose values are stored as columns")
+                .anySatisfy(file -> assertThat(Files.readString(directory.resolve(file), ISO_8859_1)).startsWith("PAR1TSS\2"));
         writeArchive(outputDirectory.resolve(FormatSampleTest.ARCHIVE_FILE));
         Files.write(outputDirectory.resolve(FormatSampleTest.RECORDS_FILE), RecordSamples.createSamples());
     }
@@ -121,7 +129,11 @@ class FormatSampleWriter {
         cluster.admin.createStream(
                 "hashed", hashed.withRetention(Duration.ofDays(36_500).toMillis(), 1L << 40), List.of());
         cluster.admin.createStream(TOPIC, StreamConfig.DEFAULT.withPartitions(2), List.of());
-        List.of(MAIN_STREAM, TRUNCATED_STREAM, "small-1", "small-2", "deleted").forEach(cluster.admin::createStream);
+        List<DeclaredColumn> columns = Stream.of("speed:double=/speed", "count:long=/count", "time:timestamp=/time", "note:string=/note", "moving:boolean=/moving")
+                .map(DeclaredColumn::parseDeclaration)
+                .toList();
+        cluster.admin.createStream(COLUMNS_STREAM, StreamConfig.DEFAULT.withColumns(columns, Storage.COLUMNS), List.of());
+        List.of(MAIN_STREAM, TRUNCATED_STREAM, "small-1", "deleted").forEach(cluster.admin::createStream);
         cluster.admin.deleteStream("deleted");
     }
 
@@ -134,13 +146,14 @@ class FormatSampleWriter {
         }
     }
 
-    /** Leaves slices in key order and in append order, a lineage mark, and the index pages of a truncation. */
+    /** Leaves slices in key order, in append order and as columns, a lineage mark, and the index pages of a truncation. */
     private void writeHistory() throws Exception {
         appendEvents(TRUNCATED_STREAM, 4, 10);
         appendedEvents.clear();
         Instant startTime = Instant.now();
         appendEvents(MAIN_STREAM, 24, 100_000);
         appendEvents("hashed", 100, 100);
+        appendEvents(COLUMNS_STREAM, 1000, FormatSampleWriter::createJsonValue);
         flushStreams();
         List<Bytes> boundary = List.of(Bytes.ofUtf8("key-1"));
         for (int epoch = 0; epoch < LineageMark.INTERVAL_EPOCHS; epoch += 2) {
@@ -186,14 +199,18 @@ class FormatSampleWriter {
         SMALL_STREAMS.forEach(name -> appendEvents(name, 8, 10));
     }
 
-    /** Some events have a null value. A short series also has a null key, which prevents a slice in append order. */
     private void appendEvents(String streamName, int eventCount, int valueBytes) {
+        appendEvents(streamName, eventCount, sequence -> createValue(sequence, valueBytes));
+    }
+
+    /** Some events have a null value. A short series also has a null key, which prevents a slice in append order. */
+    private void appendEvents(String streamName, int eventCount, IntFunction<byte[]> valuesBySequence) {
         WriterOptions options = WriterOptions.DEFAULT.withCallerSequences(SampleCluster.WRITER_ID);
         try (EventWriter writer = cluster.client.createWriter(streamName, options)) {
             for (int index = 0; index < eventCount; index++) {
                 int sequence = nextSequence++;
                 byte[] key = index == 5 && eventCount < 100 ? null : ("key-" + index % 4).getBytes(UTF_8);
-                byte[] value = index == 6 ? null : createValue(sequence, valueBytes);
+                byte[] value = index == 6 ? null : valuesBySequence.apply(sequence);
                 long timeMicros = index % 2 == 0 ? EventWriter.NO_EVENT_TIME : 1_700_000_000_000_000L + sequence;
                 List<Header> headers = index % 3 == 0
                         ? List.of(new Header("unit", new byte[] {0, -1}), new Header("unit", null))
@@ -244,6 +261,20 @@ class FormatSampleWriter {
             new Random(sequence).nextBytes(value);
         }
         return value;
+    }
+
+    /** Has each kind of field, an optional member and several formats of numbers. A few values are not JSON. */
+    private static byte[] createJsonValue(int sequence) {
+        var random = new Random(sequence);
+        String value = "{\"id\":\"%020x\",\"count\":%d,\"speed\":%s,\"time\":\"%s\",%s\"moving\":%b}"
+                .formatted(
+                        sequence * 7919L,
+                        sequence * 1009,
+                        random.nextLong(-2000, 2000) / 100.0,
+                        Instant.ofEpochSecond(1_700_000_000L + 13L * sequence),
+                        sequence % 3 == 0 ? "\"note\":\"stop " + sequence % 50 + "\"," : "",
+                        sequence % 7 > 0);
+        return (sequence % 200 == 0 ? "not JSON" : value).getBytes(UTF_8);
     }
 
     /** Returns when a manifest includes every event. */
