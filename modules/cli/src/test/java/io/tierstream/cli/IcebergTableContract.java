@@ -50,7 +50,7 @@ abstract class IcebergTableContract {
             List.of("small0", "small1", "small2", "small3", "small4", "small5");
     private static final List<Bytes> BOUNDARIES = List.of(Bytes.ofUtf8("k3"), Bytes.ofUtf8("k6"));
 
-    private static final StreamConfig CONFIG =
+    static final StreamConfig CONFIG =
             StreamConfig.DEFAULT.withColumns(List.of(DeclaredColumn.parseDeclaration("number:long=/n")), Storage.ROWS);
 
     @TempDir
@@ -82,7 +82,7 @@ abstract class IcebergTableContract {
         try (var reader = new TableReader(engine, minio, directory)) {
             String clusterId;
             String metadataUrl;
-            try (var temporary = TemporaryCluster.start(3, createSettings());
+            try (var temporary = TemporaryCluster.start(3, createSettings(minio));
                     var client = TierstreamClient.connect(temporary.getCluster().getEndpoints())) {
                 var fixture = new HistoryFixture(client, temporary.getCluster());
                 clusterId = client.getAdmin().getClusterStatus().view().clusterId();
@@ -99,7 +99,7 @@ abstract class IcebergTableContract {
         }
     }
 
-    private Map<String, String> createSettings() {
+    static Map<String, String> createSettings(MinioServer minio) {
         Map<String, String> settings = new HashMap<>(HistoryFixture.SETTINGS);
         settings.putAll(Map.of(
                 "journal.capacity", "256MiB",
@@ -216,7 +216,7 @@ abstract class IcebergTableContract {
     }
 
     private void checkRestoredTable(String clusterId, TableReader reader) throws IOException {
-        Map<String, String> settings = createSettings();
+        Map<String, String> settings = createSettings(minio);
         settings.putAll(Map.of("restore.cluster-id", clusterId, "journal.replication-factor", "1"));
         try (var temporary = TemporaryCluster.start(1, settings);
                 var client = TierstreamClient.connect(temporary.getCluster().getEndpoints())) {
@@ -296,7 +296,7 @@ abstract class IcebergTableContract {
         }
     }
 
-    private static String getCatalogUrl(LocalCluster cluster, int nodeId) {
+    static String getCatalogUrl(LocalCluster cluster, int nodeId) {
         return "http://127.0.0.1:%d/iceberg"
                 .formatted(cluster.getNodeConfig(nodeId).getValue(Settings.HTTP_PORT));
     }

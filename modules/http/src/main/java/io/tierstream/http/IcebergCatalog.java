@@ -10,6 +10,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.text.JsonText;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Serves the read-only operations of the Iceberg REST catalog, in which each stream is a table of one namespace. */
 final class IcebergCatalog {
@@ -29,11 +30,13 @@ final class IcebergCatalog {
             "GET /v1/{prefix}/namespaces/{namespace}/tables/{table}",
             "HEAD /v1/{prefix}/namespaces/{namespace}/tables/{table}");
 
+    private final HttpConfig config;
     private final Exchange exchange;
     private final Parameters parameters;
     private final AdminOperations admin;
 
-    IcebergCatalog(Exchange exchange, Parameters parameters) {
+    IcebergCatalog(HttpConfig config, Exchange exchange, Parameters parameters) {
+        this.config = config;
         this.exchange = exchange;
         this.parameters = parameters;
         this.admin = new AdminOperations(exchange.getClients().getCluster());
@@ -85,11 +88,20 @@ final class IcebergCatalog {
         }
     }
 
-    /** Neither a bucket name nor a table's key has a character that JSON escapes. */
+    /**
+     * A file's location has no endpoint, so that of an extra bucket is given as a storage credential, which overrides the client's properties
+     * for a prefix. No bucket name, URL or key of a table has a character that JSON escapes.
+     */
     private void sendTable(TableVersion version) {
-        String body = "{\"metadata-location\":\"%s\",\"metadata\":%s}\n"
+        String credentials = config.endpointsByBucket().entrySet().stream()
+                .map(bucket -> "{\"prefix\":\"s3://%s/\",\"config\":{\"s3.endpoint\":\"%s\"}}"
+                        .formatted(bucket.getKey(), bucket.getValue()))
+                .collect(Collectors.joining(","));
+        String body = "{\"metadata-location\":\"%s\",\"metadata\":%s%s}\n"
                 .formatted(
-                        version.metadataUrl(), new String(version.metadataJson().getArray(), UTF_8));
+                        version.metadataUrl(),
+                        new String(version.metadataJson().getArray(), UTF_8),
+                        credentials.isEmpty() ? "" : ",\"storage-credentials\":[" + credentials + "]");
         exchange.sendBytes(HttpResponseStatus.OK, "application/json", body.getBytes(UTF_8));
     }
 

@@ -26,6 +26,7 @@ final class Router {
     private static final String BEARER_PREFIX = "Bearer ";
     private static final List<Route> ROUTES = List.of(Route.values());
 
+    private final HttpConfig config;
     private final EdgeSecurity security;
     private final NodeMonitor monitor;
     private final @Nullable OriginGuard originGuard;
@@ -34,6 +35,7 @@ final class Router {
     private volatile @Nullable Long clusterOffsetMicros;
 
     Router(HttpConfig config, EdgeSecurity security, NodeMonitor monitor) {
+        this.config = config;
         this.security = security;
         this.monitor = monitor;
         this.originGuard = security.getTlsContext() == null ? new OriginGuard(config) : null;
@@ -126,7 +128,7 @@ final class Router {
                     CHECK_ICEBERG_NAMESPACE,
                     LIST_ICEBERG_TABLES,
                     GET_ICEBERG_TABLE,
-                    CHECK_ICEBERG_TABLE -> new IcebergCatalog(exchange, parameters).serveRequest(route);
+                    CHECK_ICEBERG_TABLE -> new IcebergCatalog(config, exchange, parameters).serveRequest(route);
             case GET_HEALTH -> exchange.sendJson(HttpResponseStatus.OK, Map.of("status", "alive"));
             case GET_READINESS ->
                 exchange.awaitResult(

@@ -45,6 +45,9 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.Optional;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -222,7 +225,8 @@ public final class NodeProcess implements AutoCloseable {
                         self,
                         config.getValue(Settings.LISTEN_HOST),
                         config.getValue(Settings.HTTP_PORT),
-                        config.getValue(Settings.HTTP_LOOP_COUNT));
+                        config.getValue(Settings.HTTP_LOOP_COUNT),
+ findOtherEndpoints(config));
                 httpListener = new HttpListener(
                         httpConfig,
                         runtime::createLoop,
@@ -345,12 +349,28 @@ public final class NodeProcess implements AutoCloseable {
                 config.getValue(Settings.OBJECT_STORE_BUCKET).orElseThrow()));
         for (URI url : config.getValue(Settings.OBJECT_STORE_EXTRA_BUCKETS).orElse(List.of())) {
             settings.add(
-                    S3Settings.ofNode(config, url.resolve("/"), url.getPath().replace("/", "")));
+                    S3Settings.ofNode(config, url.resolve("/"), getBucketName(url)));
         }
         List<ObjectStore> buckets = settings.stream()
                 .<ObjectStore>map(bucket -> resources.addResource(new S3ObjectStore(bucket)))
                 .toList();
         return new BucketSet(buckets, System::nanoTime, problems);
+    }
+
+    /** Returns the endpoint of each extra bucket that is not at that of the first. */
+    private static Map<String, URI> findOtherEndpoints(NodeConfig config) {
+        Optional<URI> firstEndpoint = config.getValue(Settings.OBJECT_STORE_ENDPOINT).map(url -> url.resolve("/"));
+        Map<String, URI> endpointsByBucket = new TreeMap<>();
+        for (URI url : config.getValue(Settings.OBJECT_STORE_EXTRA_BUCKETS).orElse(List.of())) {
+            if (!firstEndpoint.equals(Optional.of(url.resolve("/")))) {
+                endpointsByBucket.put(getBucketName(url), url.resolve("/"));
+            }
+        }
+        return endpointsByBucket;
+    }
+
+    private static String getBucketName(URI url) {
+        return url.getPath().replace("/", "");
     }
 
     private @Nullable FileDisk openDisk(JournalConfig journalConfig) throws IOException {

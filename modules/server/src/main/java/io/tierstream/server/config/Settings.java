@@ -302,7 +302,7 @@ public final class Settings {
     public static final Setting<Optional<List<URI>>> OBJECT_STORE_EXTRA_BUCKETS = defineOptional(
             "object-store.extra-buckets",
             SettingType.BUCKET_URLS,
-            "Further empty buckets that share the chunks. SQL engines need one endpoint for all. The same on every node, and fixed at the first start.");
+            "Further empty buckets that share the chunks. pyiceberg needs one endpoint for all. The same on every node, and fixed at the first start.");
 
     public static final Setting<Optional<String>> RESTORE_CLUSTER_ID = defineOptional(
             "restore.cluster-id",
