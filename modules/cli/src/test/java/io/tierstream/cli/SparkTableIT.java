@@ -45,7 +45,8 @@ class SparkTableIT extends IcebergTableContract {
                     }
                 }
 
-                assertThat(reader.readSnapshot(getCatalogUrl(temporary.getCluster(), 1) + " fleet").rows())
+                assertThat(reader.readSnapshot(getCatalogUrl(temporary.getCluster(), 1) + " fleet")
+                                .rows())
                         .hasSize(eventCount);
             }
         } finally {

@@ -9,7 +9,8 @@ import java.util.Map;
  *
  * @param endpointsByBucket the extra buckets that are not at the endpoint of the first
  */
-public record HttpConfig(NodeInfo self, String listenHost, int port, int loopCount, Map<String, URI> endpointsByBucket) {
+public record HttpConfig(
+        NodeInfo self, String listenHost, int port, int loopCount, Map<String, URI> endpointsByBucket) {
     public HttpConfig(NodeInfo self, String listenHost, int port, int loopCount) {
         this(self, listenHost, port, loopCount, Map.of());
     }

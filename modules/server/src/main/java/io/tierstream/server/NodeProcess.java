@@ -45,9 +45,9 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.Optional;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -226,7 +226,7 @@ public final class NodeProcess implements AutoCloseable {
                         config.getValue(Settings.LISTEN_HOST),
                         config.getValue(Settings.HTTP_PORT),
                         config.getValue(Settings.HTTP_LOOP_COUNT),
- findOtherEndpoints(config));
+                        findOtherEndpoints(config));
                 httpListener = new HttpListener(
                         httpConfig,
                         runtime::createLoop,
@@ -348,8 +348,7 @@ public final class NodeProcess implements AutoCloseable {
                 config.getValue(Settings.OBJECT_STORE_ENDPOINT).orElseThrow(),
                 config.getValue(Settings.OBJECT_STORE_BUCKET).orElseThrow()));
         for (URI url : config.getValue(Settings.OBJECT_STORE_EXTRA_BUCKETS).orElse(List.of())) {
-            settings.add(
-                    S3Settings.ofNode(config, url.resolve("/"), getBucketName(url)));
+            settings.add(S3Settings.ofNode(config, url.resolve("/"), getBucketName(url)));
         }
         List<ObjectStore> buckets = settings.stream()
                 .<ObjectStore>map(bucket -> resources.addResource(new S3ObjectStore(bucket)))
@@ -359,7 +358,8 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Returns the endpoint of each extra bucket that is not at that of the first. */
     private static Map<String, URI> findOtherEndpoints(NodeConfig config) {
-        Optional<URI> firstEndpoint = config.getValue(Settings.OBJECT_STORE_ENDPOINT).map(url -> url.resolve("/"));
+        Optional<URI> firstEndpoint =
+                config.getValue(Settings.OBJECT_STORE_ENDPOINT).map(url -> url.resolve("/"));
         Map<String, URI> endpointsByBucket = new TreeMap<>();
         for (URI url : config.getValue(Settings.OBJECT_STORE_EXTRA_BUCKETS).orElse(List.of())) {
             if (!firstEndpoint.equals(Optional.of(url.resolve("/")))) {

@@ -16,12 +16,12 @@ import io.tierstream.client.ResumableReader;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.protocol.event.Header;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.Permission;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.Routing;
-import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.Token;
@@ -65,7 +65,8 @@ class FormatSampleWriter {
     private static final String TRUNCATED_STREAM = "truncated";
 
     /** Enough streams with little data to share a chunk. */
-    private static final List<String> SMALL_STREAMS = List.of("hashed", TOPIC, TRUNCATED_STREAM, "small-1", COLUMNS_STREAM);
+    private static final List<String> SMALL_STREAMS =
+            List.of("hashed", TOPIC, TRUNCATED_STREAM, "small-1", COLUMNS_STREAM);
 
     @TempDir
     Path directory;
@@ -114,7 +115,8 @@ class FormatSampleWriter {
         }
         assertThat(findFiles(".parquet"))
                 .as("a chunk with a slice of version 2, whose values are stored as columns")
-                .anySatisfy(file -> assertThat(Files.readString(directory.resolve(file), ISO_8859_1)).startsWith("PAR1TSS\2"));
+                .anySatisfy(file -> assertThat(Files.readString(directory.resolve(file), ISO_8859_1))
+                        .startsWith("PAR1TSS\2"));
         writeArchive(outputDirectory.resolve(FormatSampleTest.ARCHIVE_FILE));
         Files.write(outputDirectory.resolve(FormatSampleTest.RECORDS_FILE), RecordSamples.createSamples());
     }
@@ -129,10 +131,16 @@ class FormatSampleWriter {
         cluster.admin.createStream(
                 "hashed", hashed.withRetention(Duration.ofDays(36_500).toMillis(), 1L << 40), List.of());
         cluster.admin.createStream(TOPIC, StreamConfig.DEFAULT.withPartitions(2), List.of());
-        List<DeclaredColumn> columns = Stream.of("speed:double=/speed", "count:long=/count", "time:timestamp=/time", "note:string=/note", "moving:boolean=/moving")
+        List<DeclaredColumn> columns = Stream.of(
+                        "speed:double=/speed",
+                        "count:long=/count",
+                        "time:timestamp=/time",
+                        "note:string=/note",
+                        "moving:boolean=/moving")
                 .map(DeclaredColumn::parseDeclaration)
                 .toList();
-        cluster.admin.createStream(COLUMNS_STREAM, StreamConfig.DEFAULT.withColumns(columns, Storage.COLUMNS), List.of());
+        cluster.admin.createStream(
+                COLUMNS_STREAM, StreamConfig.DEFAULT.withColumns(columns, Storage.COLUMNS), List.of());
         List.of(MAIN_STREAM, TRUNCATED_STREAM, "small-1", "deleted").forEach(cluster.admin::createStream);
         cluster.admin.deleteStream("deleted");
     }
