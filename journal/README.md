@@ -77,6 +77,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 ## Interfaces
 
 - [Reader groups](reader-groups.md)
+- [The latest event of a key](latest-event.md)
 - [The Kafka listener](kafka.md)
 - [Kafka consumers of streams that scale](kafka-consumers.md)
 - [The cost of an event from a Kafka producer](kafka-throughput.md)

@@ -58,6 +58,16 @@ A busy container's window has up to 512 MiB, so one slice of each segment of all
 | An equal share of one budget for every segment | Not built. Every slice would be decoded about five times, however many partitions there are |
 | Turns with reservations (`MergeBudget`) | Chosen. A partition whose slices fit decodes them about once. One that does not fit discards the excess of each segment |
 
+## Prefix topics
+
+| Option | Outcome |
+| --- | --- |
+| Boundaries and counts of its own | Dense offsets, but adding one would renumber the stream or start without history. Not built |
+| The stream's overlapping partitions, filtered by key | Chosen. The merge already drops other partitions' keys and leaves gaps |
+
+Only clients of the Kafka listener resolve the name (`ClusterClient.createTopicScope`), so that no append, truncation or deletion can reach the whole stream through it.
+The name extends the stream's, so rights by prefix need no change. A prefix cannot be changed or removed, since committed offsets are stored by name and would name other events.
+
 ## Measurements
 
 The [figures](../docs/kafka-consumers.md#speed) miss the targets of a 30 ms p99 and 500 MB/s, and do not show that appends cost at most 3% more. The machine's CPUs waited 75 to 330 s for
