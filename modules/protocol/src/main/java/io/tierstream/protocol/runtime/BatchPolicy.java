@@ -11,7 +11,8 @@ import java.util.concurrent.TimeUnit;
  * grows in proportion to them, so that more nodes cause no more requests. See journal/batching.md.
  */
 public final class BatchPolicy {
-    public static final int MAX_WINDOW_BYTES = 4 << 20;
+    /** A hot key of 60 MB/s keeps its rate through round trips of 200 ms. See journal/writer-path.md. */
+    public static final int MAX_WINDOW_BYTES = 16 << 20;
 
     /** The request interval for one connection and one event a second. 64 connections and 200,000 events/s get 2.5 ms. */
     private static final double REQUEST_INTERVAL_NANOS = 700;
@@ -59,6 +60,9 @@ public final class BatchPolicy {
 
     private static final int MIN_WINDOW_BYTES = 128 << 10;
     private static final int FULL_REQUESTS_PER_WINDOW = 4;
+
+    /** A container handles a request in one step, of about a millisecond for this size. */
+    private static final int MAX_REQUEST_BYTES = 1 << 20;
 
     private BatchPolicy() {}
 
@@ -136,6 +140,6 @@ public final class BatchPolicy {
     }
 
     public static int computeMaxRequestBytes(int windowBytes) {
-        return windowBytes / FULL_REQUESTS_PER_WINDOW;
+        return Math.min(windowBytes / FULL_REQUESTS_PER_WINDOW, MAX_REQUEST_BYTES);
     }
 }
