@@ -163,10 +163,10 @@ class WriterFlowTest {
         growRequestLimit();
         RecordingWriter writer = fixture.openWriter(WriterOptions.DEFAULT);
         cluster.silentContainerIds.add(0);
-        appendKilobytes(writer, "a", 6000);
+        appendKilobytes(writer, "a", 20_000);
         writer.append("a", "v".repeat(Limits.MAX_EVENT_BYTES));
         fixture.runForMillis(500);
-        assertThat(cluster.appendRequestSizes).hasSize(4).allMatch(size -> size > 1_000_000 && size <= 1 << 20);
+        assertThat(cluster.appendRequestSizes).hasSize(12).allMatch(size -> size > 1_000_000 && size <= 1 << 20);
 
         cluster.silentContainerIds.clear();
         cluster.publishChanges();
@@ -199,7 +199,7 @@ class WriterFlowTest {
         assertThat(cluster.appendRequestSizes).anyMatch(size -> size > 1_000_000);
 
         cluster.resultTimes = new AppendTimes(0, 50_000, 0, 0, 0);
-        appendKilobytes(writer, "a", 12_000);
+        appendKilobytes(writer, "a", 48_000);
         while (!writer.isFullyAcknowledged()) {
             delayResults(50);
         }
