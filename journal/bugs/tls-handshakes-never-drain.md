@@ -17,4 +17,4 @@ and discards that one's output. The case recovered after 39 s in its one run, an
 
 **Cost.** If a path fails during a handshake, retries stay on that socket until its timeout of 10 s.
 
-**Limits.** A [backlog of over 10 s](handshake-backlog-exceeds-timeout.md) is an open bug. The retry rules of Kafka and HTTP clients are their own, and no promise covers them.
+**Limits.** A [backlog of over 10 s](handshake-backlog-exceeds-timeout.md) needed a further fix. The retry rules of Kafka and HTTP clients are their own, and no promise covers them.

@@ -17,7 +17,6 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.server.security.ClusterAuthority;
 import io.tierstream.server.security.SecurityDirectory;
-import io.tierstream.testkit.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
@@ -54,7 +53,6 @@ class HandshakeBacklogTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "handshake-backlog-exceeds-timeout", message = "all callers have connected")
     void callersConnectAfterAPauseThatExceedsTheHandshakeTimeout(@TempDir Path directory) throws Exception {
         var authority = new ClusterAuthority(directory);
         authority.generateFiles(List.of(SecuredCluster.HOST));

@@ -413,7 +413,12 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
             return;
         }
         channel = socket;
-        ChannelInput.install(socket, this, createTlsHandler(hostName, address.getPort()));
+        SslHandler tlsHandler = createTlsHandler(hostName, address.getPort());
+        if (tlsHandler != null && loop.getPendingHandshakes().tryExtendTimeout(tlsHandler, peer)) {
+            // The kernel of a busy node answers them, so only a dead socket ends before the long timeout.
+            loop.getRuntime().getSocketProvider().enableFrequentKeepAlives(socket);
+        }
+        ChannelInput.install(socket, this, tlsHandler);
         socket.config().setConnectTimeoutMillis(0); // The connection's own timeout also covers name resolution.
         loop.getExecutor()
                 .register(socket)
@@ -456,6 +461,7 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
         loop.getPendingHandshakes().addConnection(this, peer);
         tlsHandler.handshakeFuture().addListener(handshake -> {
             loop.getPendingHandshakes().removeConnection(this);
+            loop.getPendingHandshakes().recordOutcome(tlsHandler, peer);
             if (handshake.isSuccess()) {
                 onConnected(socket);
             } else if (handshake.cause() instanceof SSLException cause && isOpen()) {
