@@ -8,6 +8,7 @@
 
 **Fix.** The timeout for a peer doubles whenever it expires, up to 160 s, until a handshake succeeds. That alone had been rejected: retries continue a pending handshake, so after a hung host
 is rebooted, its peers would wait for the grown timeout on a dead socket. Such a socket therefore sends TCP keep-alives every 2 s. A busy node's kernel answers them, and a rebooted one resets the connection.
+A node also skips the handshake of a socket whose caller has already closed it.
 
 **Limits.** The keep-alives continue for the life of that connection. Kafka and HTTP clients have their own timeouts, which the node cannot change. No test reboots a host.
 

@@ -49,6 +49,9 @@ public final class NettyServer implements ServiceRegistry {
                                 tls == null
                                         ? null
                                         : new OptionalSslHandler(Objects.requireNonNull(tls.getServerContext())));
+                        if (tls != null) {
+                            channel.pipeline().addFirst(new AbandonedHandshakeFilter());
+                        }
                     }
                 })
                 .bind(InetAddress.getByName(listenHost), port)
