@@ -3,6 +3,7 @@ package io.tierstream.client;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.partition.LayoutCache;
+import io.tierstream.client.writer.RecentDictionaries;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.protocol.model.Address;
@@ -35,12 +36,12 @@ final class ClientLoop {
     private final AtomicReference<@Nullable TierstreamException> failure = new AtomicReference<>();
 
     /** Creates the state machines, whose constructors use only the thread-safe methods of {@code loop}. */
-    ClientLoop(EventLoop loop, List<Address> endpoints, ClientOptions options, BooleanSupplier mayBlock) {
+    ClientLoop(EventLoop loop, List<Address> endpoints, ClientOptions options, RecentDictionaries dictionaries, BooleanSupplier mayBlock) {
         this.loop = loop;
         this.mayBlock = mayBlock;
         this.cluster = new ClusterClient(loop, endpoints, options.requestTimeout());
         this.layouts = new LayoutCache(cluster);
-        this.writerFactory = new WriterFactory(cluster, options.maxBatchDelay());
+        this.writerFactory = new WriterFactory(cluster, options.maxBatchDelay(), dictionaries);
         this.drainScheduler = new DrainScheduler(loop);
         cluster.getViewTracker().getReplacement().thenAccept(this::abort);
     }

@@ -3,6 +3,7 @@ package io.tierstream.client;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tierstream.client.cluster.CredentialTransport;
 import io.tierstream.client.latest.LatestReader;
+import io.tierstream.client.writer.RecentDictionaries;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
@@ -41,6 +42,7 @@ final class NetworkClient implements TierstreamClient {
     private final ClientOptions options;
     private final ThreadPoolExecutor decoders;
     private final Admin admin;
+    private final RecentDictionaries dictionaries = new RecentDictionaries();
     private final AtomicInteger writerCount = new AtomicInteger();
     private int readerCount;
     private boolean aborted;
@@ -135,6 +137,7 @@ final class NetworkClient implements TierstreamClient {
                 CredentialTransport.wrapLoop(loop, options.credentials()),
                 endpoints,
                 options,
+                dictionaries,
                 () -> !runtime.isLoopThread());
         loop.execute(() -> clientLoop.getCluster().getViewTracker().addListener(this::shareView));
         return clientLoop;

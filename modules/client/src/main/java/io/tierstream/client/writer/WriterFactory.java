@@ -25,7 +25,7 @@ public final class WriterFactory {
     private final ChannelPool sharedChannels;
     private final EventRouter router = new EventRouter();
     private final SlabPool slabPool = new SlabPool();
-    private final RecentDictionaries recentDictionaries = new RecentDictionaries();
+    private final RecentDictionaries recentDictionaries;
     private @Nullable CachedLayout lastLayout;
 
     /** Lets many writers of one stream share one map until they learn of successors. */
@@ -33,6 +33,12 @@ public final class WriterFactory {
 
     /** Creates a factory whose writers batch as {@link ClientOptions#maxBatchDelay} describes. */
     public WriterFactory(ClusterClient cluster, Duration maxBatchDelay) {
+        this(cluster, maxBatchDelay, new RecentDictionaries());
+    }
+
+    /** Creates a factory that shares {@code recentDictionaries} with those of other loops. */
+    public WriterFactory(ClusterClient cluster, Duration maxBatchDelay, RecentDictionaries recentDictionaries) {
+        this.recentDictionaries = recentDictionaries;
         this.cluster = cluster;
         this.maxBatchDelayNanos = maxBatchDelay.toNanos();
         this.layoutRequests = new LayoutRequests(cluster);
