@@ -36,7 +36,12 @@ final class ClientLoop {
     private final AtomicReference<@Nullable TierstreamException> failure = new AtomicReference<>();
 
     /** Creates the state machines, whose constructors use only the thread-safe methods of {@code loop}. */
-    ClientLoop(EventLoop loop, List<Address> endpoints, ClientOptions options, RecentDictionaries dictionaries, BooleanSupplier mayBlock) {
+    ClientLoop(
+            EventLoop loop,
+            List<Address> endpoints,
+            ClientOptions options,
+            RecentDictionaries dictionaries,
+            BooleanSupplier mayBlock) {
         this.loop = loop;
         this.mayBlock = mayBlock;
         this.cluster = new ClusterClient(loop, endpoints, options.requestTimeout());

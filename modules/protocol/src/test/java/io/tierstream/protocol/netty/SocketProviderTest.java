@@ -18,7 +18,10 @@ class SocketProviderTest {
         assumeTrue(Epoll.isAvailable());
         checkKeepAliveOptions(
                 SocketProvider.EPOLL,
-                List.of(EpollChannelOption.TCP_KEEPIDLE, EpollChannelOption.TCP_KEEPINTVL, EpollChannelOption.TCP_KEEPCNT));
+                List.of(
+                        EpollChannelOption.TCP_KEEPIDLE,
+                        EpollChannelOption.TCP_KEEPINTVL,
+                        EpollChannelOption.TCP_KEEPCNT));
     }
 
     @Test
