@@ -12,3 +12,7 @@ Six servers ran at a p99 of 30 ms, and 24 at 259 with the same traffic for each.
 ## The third question
 
 Do 24 servers acknowledge as much as the same machines do as four clusters of six, and four times what six do alone? And which of the poll delays costs the latency?
+
+## The fourth question
+
+A loaded server gets 8,000 requests a second whatever its share, and passes 250,000 events/s. Is the p99 lower if only the 17 or 12 fastest of 24 servers own segments?
