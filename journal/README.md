@@ -113,3 +113,4 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 - [Faults that the checker found in new safety code](review-findings.md)
 - [The runs of release 0.1.0](runs-0.1.0.md)
 - [Scaling across machines](fleet.md)
+- [Bytes and packets on separate machines](fleet-network.md)

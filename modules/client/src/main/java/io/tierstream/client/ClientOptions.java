@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param connectTimeout the limit on {@link TierstreamClient#connect}
  * @param requestTimeout the limit on each step of an admin operation, or of opening a writer or a reader
  * @param maxBatchDelay the longest interval between a writer's append requests, unless they are large. The interval grows
- *     from zero with the load of the containers, their number and that of their writers. A lower limit costs server CPU.
+ *     from zero with the load of the containers, their number and that of their writers, and passes 8 ms only while requests take
+ *     over 10 ms. A lower limit costs server CPU.
  * @param credentials null for a cluster without TLS and authentication
  */
 public record ClientOptions(
@@ -20,7 +21,7 @@ public record ClientOptions(
         Duration maxBatchDelay,
         @Nullable Credentials credentials) {
     public static final ClientOptions DEFAULT =
-            new ClientOptions(2, Duration.ofSeconds(10), Duration.ofSeconds(30), Duration.ofMillis(8), null);
+            new ClientOptions(2, Duration.ofSeconds(10), Duration.ofSeconds(30), Duration.ofMillis(12), null);
 
     public ClientOptions {
         OptionChecks.checkRange("threadCount", threadCount, 1, 1024);

@@ -434,6 +434,7 @@ final class AppendChannel implements OwnerConnection.Listener {
         while (!sentRequests.isEmpty() && sentRequests.element().endNumber() <= result.batchCount()) {
             SentRequest request = sentRequests.remove();
             sentBatches.removeEvents(prefetcher, request.eventCount());
+            pacer.recordRoundTrip(progressNanos - request.sentNanos());
             window.recordResult(
                     request.byteCount(),
                     acceptedFraction,

@@ -14,6 +14,11 @@ import java.util.concurrent.TimeUnit;
  */
 final class RequestPacer {
     private static final int MEAN_ROUND_COUNT = 8;
+    private static final int MEAN_REQUEST_COUNT = 256;
+
+    /** Keeps one stall from raising the mean for long. */
+    private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
     private static final int POLLS_PER_ROUND = 12;
     private static final long MAX_POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -28,6 +33,7 @@ final class RequestPacer {
     private boolean answeredSinceRound;
     private int maxIntervalMicrosSinceRound;
     private double meanContainerCount = 1;
+    private long meanRoundTripNanos;
     private long intervalNanos;
 
     RequestPacer(EventLoop loop, long maxDelayNanos) {
@@ -62,6 +68,10 @@ final class RequestPacer {
         maxIntervalMicrosSinceRound = Math.max(maxIntervalMicrosSinceRound, requestIntervalMicros);
     }
 
+    void recordRoundTrip(long roundTripNanos) {
+        meanRoundTripNanos += (Math.min(roundTripNanos, MAX_ROUND_TRIP_NANOS) - meanRoundTripNanos) / MEAN_REQUEST_COUNT;
+    }
+
     private void scheduleRound() {
         if (roundScheduled) {
             return;
@@ -80,7 +90,7 @@ final class RequestPacer {
     private void runRound() {
         if (answeredSinceRound) {
             intervalNanos = BatchPolicy.computeRoundNanos(
-                    TimeUnit.MICROSECONDS.toNanos(maxIntervalMicrosSinceRound), meanContainerCount, maxDelayNanos);
+                    TimeUnit.MICROSECONDS.toNanos(maxIntervalMicrosSinceRound), meanContainerCount, meanRoundTripNanos, maxDelayNanos);
         }
         loop.allowPollDelay(isPacing() ? Math.min(intervalNanos / POLLS_PER_ROUND, MAX_POLL_DELAY_NANOS) : 0);
         answeredSinceRound = false;

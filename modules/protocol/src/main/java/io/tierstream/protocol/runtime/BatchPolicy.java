@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Chooses every deliberate delay on the append path: between a writer's requests, between a container's log entries, between
- * its pushes to tail readers, and between a replica's writes. It is a pure function of the load, which the delays do not change, so it cannot oscillate.
+ * its pushes to tail readers, and between a replica's writes. It is a pure function of the load, which the delays do not change, and of mean latencies.
  *
  * <p>A stage that runs every {@code T} costs {@code cost / T} of CPU and adds {@code T / 2} of latency. The CPU of requests grows with the
  * writers, and is worth more as events fill the container, so their interval grows with the root of both. Beyond a few containers, it
@@ -19,6 +19,12 @@ public final class BatchPolicy {
 
     /** The containers of a client beyond which its requests a second stay constant. */
     private static final int MAX_UNSCALED_CONTAINER_COUNT = 3;
+
+    /** A longer round would leave too little of 20 ms, unless the network has already used that up. */
+    private static final long MAX_FAST_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+    /** The limit on a round, as a part of a longer round trip. Its packets queue, so fewer save more than the round adds. */
+    private static final int ROUND_PERCENT_OF_ROUND_TRIP = 80;
 
     /** The intervals of a fully loaded container on a fast network. */
     private static final long CUT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -103,11 +109,14 @@ public final class BatchPolicy {
      *
      * @param requestNanos the greatest {@link Intervals#requestNanos} of the client's containers
      * @param containerCount the containers to which the client sends in a round
+     * @param roundTripNanos the mean time from a request to its result; see journal/fleet-network.md
      */
-    public static long computeRoundNanos(long requestNanos, double containerCount, long maxDelayNanos) {
+    public static long computeRoundNanos(
+            long requestNanos, double containerCount, long roundTripNanos, long maxDelayNanos) {
+        long limitNanos = Math.max(MAX_FAST_ROUND_NANOS, roundTripNanos * ROUND_PERCENT_OF_ROUND_TRIP / 100);
         double factor = Math.max(containerCount / MAX_UNSCALED_CONTAINER_COUNT, 1);
         // The root undoes that of the event rate, which more containers divide.
-        return Math.min((long) (requestNanos * factor * Math.sqrt(factor)), maxDelayNanos);
+        return Math.min((long) (requestNanos * factor * Math.sqrt(factor)), Math.min(limitNanos, maxDelayNanos));
     }
 
     /** Returns the interval between a container's pushes. Each reader costs a packet and half an acknowledgement for each push. */
