@@ -11,7 +11,8 @@ two network stages took five times a bare round trip. Each cluster below was sta
 | 2 | 24; 16 with 8 | What does the full size add? | 1.6 |
 | 3 | 24; 32 with 6 | Do 24 servers pass as much as the same machines in four clusters of six? Which poll delay matters? | 0.4 |
 | 4 | 24; 32 with 6 | Is the p99 lower if only the fastest servers own segments? | 1.0 |
-| 5 | 24; 32 with 6 | Does the result hold for ten minutes, through the loss of a server? | |
+| 5 | 6, at 500,000 events/s; 8 with 6 | Does the count of containers now settle, also after the loss of a server? | |
+| 6 | 24; 32 with 6 | Does the result hold for ten minutes, through the loss of a server? | |
 
 ## Method
 
@@ -116,5 +117,5 @@ Cluster 3, with `bench fleet` and no machine left out. The overloaded runs measu
 | The same 24 | 9,000,000 | 6,654,000 |
 | The same 24, warm, 26 s after 24 | 6,000,000 | 6,068,000, with a median of 155 ms and a p99 of 5.6 s |
 
-24 servers passed 113% of the sum of the four, and 83% of four times the best. Why three of the small clusters were so far below the first was not investigated.
-The small ones ran together so that the hosts were equally busy; one by itself may pass more.
+24 servers passed 113% of the sum of the four, and 83% of four times the best. The best had no steal on any server, and each of the others had one that lost 1.2 to 3.3 cores.
+The small ones ran together so that the hosts were equally busy; one by itself may pass more. Their replays also kept up with the offered rate, 4,480,000 events/s together against 3,300,000, which favours the 24.
