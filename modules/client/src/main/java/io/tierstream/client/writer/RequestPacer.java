@@ -69,7 +69,8 @@ final class RequestPacer {
     }
 
     void recordRoundTrip(long roundTripNanos) {
-        meanRoundTripNanos += (Math.min(roundTripNanos, MAX_ROUND_TRIP_NANOS) - meanRoundTripNanos) / MEAN_REQUEST_COUNT;
+        meanRoundTripNanos +=
+                (Math.min(roundTripNanos, MAX_ROUND_TRIP_NANOS) - meanRoundTripNanos) / MEAN_REQUEST_COUNT;
     }
 
     private void scheduleRound() {
@@ -90,7 +91,10 @@ final class RequestPacer {
     private void runRound() {
         if (answeredSinceRound) {
             intervalNanos = BatchPolicy.computeRoundNanos(
-                    TimeUnit.MICROSECONDS.toNanos(maxIntervalMicrosSinceRound), meanContainerCount, meanRoundTripNanos, maxDelayNanos);
+                    TimeUnit.MICROSECONDS.toNanos(maxIntervalMicrosSinceRound),
+                    meanContainerCount,
+                    meanRoundTripNanos,
+                    maxDelayNanos);
         }
         loop.allowPollDelay(isPacing() ? Math.min(intervalNanos / POLLS_PER_ROUND, MAX_POLL_DELAY_NANOS) : 0);
         answeredSinceRound = false;
