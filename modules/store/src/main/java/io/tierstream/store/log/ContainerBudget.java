@@ -46,6 +46,11 @@ public final class ContainerBudget {
         loadShare = share;
     }
 
+    /** Returns this container's part of what the containers of its node share. */
+    public double getNodeFraction() {
+        return loadShare / localContainerCount;
+    }
+
     /** Returns the limit on cached entries, which is also the limit on windows that are being tiered. */
     public long getMemoryBytes() {
         return scaleByLoad(nodeMemoryBytes.getAsLong() / 2 / localContainerCount);

@@ -27,6 +27,9 @@ public final class InputGate {
     /** Longer than a cycle in which the window shrinks for lack of CPU and grows again. */
     private static final long CPU_LIMIT_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** A container without an append for this long takes its base latency from the others of its node. */
+    private static final long MEASUREMENT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** A request is large from this part of the container's limit. */
     private static final int LARGE_REQUEST_DIVISOR = 1024;
 
@@ -44,6 +47,7 @@ public final class InputGate {
 
     private long intervalStartNanos;
     private long cpuLimitEndNanos;
+    private long measurementEndNanos;
     private long latencySumNanos;
     private int latencyCount;
 
@@ -98,6 +102,7 @@ public final class InputGate {
         this.startNanos = context.loop().getNanos();
         this.intervalStartNanos = startNanos;
         this.cpuLimitEndNanos = startNanos;
+        this.measurementEndNanos = startNanos;
     }
 
     /** Returns whether a stream was recently held back to keep the loop below saturation. */
@@ -115,9 +120,9 @@ public final class InputGate {
         if (large && (flow.hasPauses() || isOverLimit(flow, flow.uncommittedBytes, nowNanos))) {
             window.recordRequest(logBytes);
             flow.pausedInInterval |= hasLimit(flow, nowNanos);
-            turns.pauseInput(input, flow, logBytes, plainBytes, false);
+            turns.pauseInput(input, flow, logBytes, plainBytes, true);
         } else if (isBacklogFull()) {
-            turns.pauseInput(input, flow, logBytes, plainBytes, !large);
+            turns.pauseInput(input, flow, logBytes, plainBytes, large);
         }
     }
 
@@ -180,6 +185,26 @@ public final class InputGate {
         return flow.steadyLimitBytes != Long.MAX_VALUE;
     }
 
+    /** The containers of a node share its disk and link, so what one of them measures applies to the others. */
+    private void adaptWindow(boolean limiting, long nowNanos) {
+        long intervalNanos = nowNanos - intervalStartNanos;
+        if (nowNanos - measurementEndNanos >= 0) {
+            window.setBaseLatencyNanos(steadyRates.getBaseLatencyNanos());
+            intervalNanos = INTERVAL_NANOS;
+        }
+        measurementEndNanos = nowNanos + MEASUREMENT_LIFETIME_NANOS;
+        if (steadyRates.hasRecentPause(nowNanos)) {
+            window.recordSurge();
+        }
+        window.setNodeFraction(context.budget().getNodeFraction());
+        int cpuPercent = context.loop().getCpuPercent();
+        window.recordInterval((double) latencySumNanos / latencyCount, cpuPercent, intervalNanos, limiting);
+        steadyRates.setBaseLatencyNanos(window.getBaseLatencyNanos());
+        if (limiting && SurgeWindow.isLoopFull(cpuPercent)) {
+            cpuLimitEndNanos = nowNanos + CPU_LIMIT_MEMORY_NANOS;
+        }
+    }
+
     private void finishInterval(long nowNanos) {
         boolean limiting = false;
         for (Iterator<Flow> iterator = flowsByStream.values().iterator(); iterator.hasNext(); ) {
@@ -199,12 +224,7 @@ public final class InputGate {
             flow.pausedInInterval = flow.hasPauses() && hasLimit(flow, nowNanos);
         }
         if (latencyCount > 0) {
-            int cpuPercent = context.loop().getCpuPercent();
-            window.recordInterval(
-                    (double) latencySumNanos / latencyCount, cpuPercent, nowNanos - intervalStartNanos, limiting);
-            if (limiting && SurgeWindow.isLoopFull(cpuPercent)) {
-                cpuLimitEndNanos = nowNanos + CPU_LIMIT_MEMORY_NANOS;
-            }
+            adaptWindow(limiting, nowNanos);
         }
         intervalStartNanos = nowNanos;
         latencySumNanos = 0;

@@ -1,5 +1,6 @@
 package io.tierstream.store.throttle;
 
+import org.jspecify.annotations.Nullable;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -24,6 +25,8 @@ public final class SteadyRates {
     private long latestStreamId = -1;
     private long latestAppendNanos;
     private long sharedEndNanos;
+    private @Nullable Long latestPauseNanos;
+    private volatile double baseLatencyNanos = Double.NaN;
 
     private record Rate(double bytesPerSecond, long reportNanos, long pauseEndNanos) {
         double decayTo(long nowNanos) {
@@ -35,6 +38,7 @@ public final class SteadyRates {
     synchronized void recordBytes(long streamId, long byteCount, boolean paused, long nowNanos) {
         Rate previous = Objects.requireNonNullElse(ratesByStream.remove(streamId), new Rate(0, nowNanos, nowNanos));
         long pauseEndNanos = paused ? nowNanos + PAUSE_EFFECT_NANOS : previous.pauseEndNanos;
+        latestPauseNanos = paused ? Long.valueOf(nowNanos) : latestPauseNanos;
         double bytesPerSecond = previous.decayTo(nowNanos) + byteCount * 1e9 / TIME_CONSTANT_NANOS;
         if (nowNanos - pauseEndNanos < 0) {
             bytesPerSecond = Math.min(bytesPerSecond, previous.bytesPerSecond);
@@ -43,6 +47,20 @@ public final class SteadyRates {
         while (nowNanos - ratesByStream.firstEntry().getValue().reportNanos > IDLE_TIMEOUT_NANOS) {
             ratesByStream.pollFirstEntry();
         }
+    }
+
+    /** Returns whether any container has just held a stream back. */
+    synchronized boolean hasRecentPause(long nowNanos) {
+        return latestPauseNanos != null && nowNanos - latestPauseNanos < PAUSE_EFFECT_NANOS;
+    }
+
+    /** Returns the latest {@linkplain SurgeWindow#getBaseLatencyNanos base latency} of any container, or NaN. */
+    double getBaseLatencyNanos() {
+        return baseLatencyNanos;
+    }
+
+    void setBaseLatencyNanos(double latencyNanos) {
+        baseLatencyNanos = latencyNanos;
     }
 
     /** Notes that a stream has appended any amount. */

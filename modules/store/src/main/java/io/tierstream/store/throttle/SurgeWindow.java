@@ -30,9 +30,10 @@ final class SurgeWindow {
     private final double initialBytes;
     private final double maxBytes;
 
-    /** Whatever else makes commits slow, a stream may append at this rate. */
+    /** Whatever else makes commits slow, a stream may append to a node at this rate. */
     private final double guaranteedBytesPerSecond;
 
+    private double nodeFraction = 1;
     private double windowBytes;
     private double baseLatencyNanos = Double.NaN;
     private long nanosSinceLimiting = SURGE_EFFECT_NANOS;
@@ -50,6 +51,26 @@ final class SurgeWindow {
 
     long getBytes() {
         return (long) windowBytes;
+    }
+
+    /** Returns the latency of commits without a surge, or NaN if none has been measured. */
+    double getBaseLatencyNanos() {
+        return baseLatencyNanos;
+    }
+
+    /** Adopts the measurement of another container. One that was idle would measure its first commits during the surge. */
+    void setBaseLatencyNanos(double latencyNanos) {
+        baseLatencyNanos = latencyNanos;
+    }
+
+    /** Notes that some container of the node holds a surge back, which may be why commits are slower. */
+    void recordSurge() {
+        nanosSinceLimiting = 0;
+    }
+
+    /** Sets the container's part of the rate that its node guarantees. */
+    void setNodeFraction(double fraction) {
+        nodeFraction = fraction;
     }
 
     /** Returns whether a loop that uses {@code cpuPercent} of a core makes a limiting window shrink. */
@@ -80,7 +101,7 @@ final class SurgeWindow {
             windowBytes *= Math.min(GROWTH_FACTOR, maxLatencyNanos / latencyNanos);
             restartFloorPeriod();
         }
-        double floorBytes = Math.max(minBytes, guaranteedBytesPerSecond * latencyNanos / 1e9);
+        double floorBytes = Math.max(minBytes, guaranteedBytesPerSecond * nodeFraction * latencyNanos / 1e9);
         atFloor = windowBytes <= floorBytes;
         windowBytes = Math.min(maxBytes, Math.max(floorBytes, windowBytes));
     }

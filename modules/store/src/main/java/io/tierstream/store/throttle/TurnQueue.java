@@ -1,5 +1,6 @@
 package io.tierstream.store.throttle;
 
+import io.tierstream.protocol.runtime.BatchPolicy;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.store.throttle.InputGate.Input;
 import java.util.ArrayDeque;
@@ -21,6 +22,9 @@ final class TurnQueue {
     private static final long NOTICE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final int MAX_NOTICES_PER_CALL = 32;
+
+    /** What a writer with a backlog has in flight at least, although it was paused after a part of that. */
+    private static final int MIN_BACKLOG_BYTES = BatchPolicy.computeWindowBytes(0);
 
     /** Reading a connection costs about as much as this many bytes of events. */
     private static final int MIN_READ_BYTES = 16 << 10;
@@ -55,11 +59,13 @@ final class TurnQueue {
     /** The byte counts cover all requests of the read that caused the pause, which the next read is expected to equal. */
     private static final class Pause {
         final Lane lane;
+        final long minPlainBytes;
         long logBytes;
         long plainBytes;
         long noticeNanos;
 
-        Pause(Lane lane, long nowNanos) {
+        Pause(Lane lane, long minPlainBytes, long nowNanos) {
+            this.minPlainBytes = minPlainBytes;
             this.lane = lane;
             this.noticeNanos = nowNanos + NOTICE_INTERVAL_NANOS;
         }
@@ -74,17 +80,17 @@ final class TurnQueue {
         return pauses.isEmpty();
     }
 
-    /** Pauses a connection after a request, at the head of its lane if {@code first}. */
-    void pauseInput(Input input, Lane lane, long logBytes, long plainBytes, boolean first) {
+    /** Pauses a connection after a request. One that is not {@code backlogged} precedes the others of its lane. */
+    void pauseInput(Input input, Lane lane, long logBytes, long plainBytes, boolean backlogged) {
         Pause pause = pauses.get(input);
         if (pause == null) {
-            pause = new Pause(lane, loop.getNanos());
+            pause = new Pause(lane, backlogged ? MIN_BACKLOG_BYTES : MIN_READ_BYTES, loop.getNanos());
             pauses.put(input, pause);
             input.setReadPaused(true);
-            if (first) {
-                lane.inputs.addFirst(input);
-            } else {
+            if (backlogged) {
                 lane.inputs.addLast(input);
+            } else {
+                lane.inputs.addFirst(input);
             }
             if (!lane.scheduled) {
                 lane.scheduled = true;
@@ -140,8 +146,9 @@ final class TurnQueue {
             } else {
                 Input input = lane.inputs.removeFirst();
                 Pause pause = pauses.remove(input);
-                lane.resumedBytes += pause.logBytes;
-                expectedBytes += Math.max(pause.plainBytes, MIN_READ_BYTES);
+                long plainBytes = Math.max(pause.plainBytes, pause.minPlainBytes);
+                lane.resumedBytes += pause.logBytes * plainBytes / Math.max(pause.plainBytes, 1);
+                expectedBytes += plainBytes;
                 input.setReadPaused(false);
                 visitedLanes.add(lane);
                 scheduledLanes.addLast(lane);

@@ -36,6 +36,28 @@ class SurgeWindowTest {
     }
 
     @Test
+    void guaranteesOnlyItsPartOfTheRateOfItsNode() {
+        window.recordInterval(1e6, 0, INTERVAL_NANOS, false);
+        window.setNodeFraction(0.25);
+
+        runIntervals(20, 100e6);
+
+        assertThat(window.getBytes()).isEqualTo((8 << 20) / 10);
+    }
+
+    @Test
+    void keepsItsBaseLatencyDuringASurgeInAnotherContainer() {
+        window.setBaseLatencyNanos(1e6);
+
+        for (int index = 0; index < 20; index++) {
+            window.recordSurge();
+            window.recordInterval(10e6, 0, INTERVAL_NANOS, false);
+        }
+
+        assertThat(window.getBaseLatencyNanos()).isLessThan(1.5e6);
+    }
+
+    @Test
     void growsAgainWhenShrinkingDoesNotLowerLatency() {
         window.recordInterval(1e6, 0, INTERVAL_NANOS, false);
 
