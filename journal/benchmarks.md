@@ -62,12 +62,15 @@ size below from half to one and a half times, and `--scale` multiplies it.
 | --- | --- |
 | `cold_readers` | 100 readers start on one region each of 20,000 small slices |
 | `filtered_groups` | Groups of 50 members start at a time in the history of one region |
+| `paced_groups` | 10 groups of 20 members replay 4,000 segments in 4 s, again and again: one all keys, the others a region each |
 | `calm` | None |
 | `split_burst` | 64 writers upload 3 GB at full speed into one segment with a target of 1 MB/s |
 | `lagging_readers` | 100 readers keep restarting on a small stream, while object writes take 2 s |
 | `large_events` | 100 MB/s of events of 2 to 8 MiB |
 | `short_lived` | 100 streams and 5,000 writers a second are created, used and ended |
 | `reconnects` | Every 3 s, 4,000 named writers connect at once, append and disconnect |
+| `backlogs` | 4,000 named writers connect at once, and each uploads 250 to 750 KB under its key |
+| `key_flood` | After a quarter of the phase, one key of a lightly loaded stream gets 2 GB at full speed |
 
 A phase has `held` if both streams have a p99 of at most 20 ms in each of its 10 s windows, and no event waits over 100 ms. The table
 also has the generator's own lag and the stage with the greatest p99. The longest delays that the nodes

@@ -121,6 +121,34 @@ The changes were not measured apart. Three consecutive runs at `7da97270`, and o
 stream that fell behind before it had a rate, and such a stream never catches up if its load needs more than those limits allow. Applying them only to a stream
 that has never run without a pause, and relaxing them over time, was not tried.
 
+## Turns
+
+Three phases were added: `paced_groups`, `backlogs` and `key_flood`. The gate did not hold with thousands of connections, for four reasons.
+
+| Defect | Change |
+| --- | --- |
+| A connection was resumed after 1 s whatever the window, to prevent its client's timeout. With a longer queue, nothing was limited | `TurnQueue` repeats the connection's last result instead, while the container commits |
+| All connections that the container's limit had paused resumed in one iteration | Rounds of 1 MiB, one for each iteration, in which streams alternate |
+| A request was large by its packed bytes, so the 32 KiB of a JSON writer never were | Plain bytes count |
+| A new connection brought 128 KiB before the gate could see it: 720 MB for 5,625 writers | One request until the first result, and 8 starts every 0.5 ms |
+
+The same changes end [the collapse after a failover](bugs/failover-resend-collapse.md). These were considered and not built:
+
+- **Holding requests that were read.** 10,000 connections would hold 1.3 GB.
+- **A window from the container, divided by its connections.** Each of 4,000 would get one event, and all would be readable in every iteration.
+- **Short reads in the transport once an iteration is full.** It needs no admission, but knows no streams, and would be written again for TLS and the simulator.
+
+Connections that are open and idle, and then all send at once, are still read once before they take turns.
+
+## Reader groups
+
+All groups of a stream share one container's loop. A profile of `paced_groups` had 1.3 s of 6 s in encoding responses, in steps of up to 150 ms. The suspect had been the planner,
+which took 0.5 s. Each member of a bounded group polled the whole group's snapshot, and all snapshots that had waited for one commit were encoded together.
+
+- A member requests no snapshot while one of its own segments is before the end.
+- Group messages, their results, each group's tick, and requests for the tails of over 64 segments run in a `TimeSlicedQueue`, on at most half of the loop. A connection has one
+  message in it, and is not read meanwhile. One step still takes time for each segment of a group.
+
 ## Open
 
 - **Events of several MB are not fragmented.** The gate admits one at a time to a container, but each still occupies its log and the replicas in one piece. Their outliers are loop steps of 5 to 30 ms, and syncs of up to 34 ms.
