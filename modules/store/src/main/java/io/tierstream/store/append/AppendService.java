@@ -45,8 +45,8 @@ public final class AppendService {
             Executor workers,
             LongConsumer hourListener) {
         this.context = context;
-        this.gate = new InputGate(context, steadyRates);
         this.connectionStarter = new ConnectionStarter(context.loop());
+        this.gate = new InputGate(context, steadyRates, connectionStarter);
         this.throttle = new AppendThrottle(context, backlogMemory);
         this.batchingMeter = new BatchingMeter(context.loop().getNanos());
         this.admission =

@@ -29,6 +29,10 @@ public final class ConnectionStarter {
         runAllowedTasks();
     }
 
+    boolean hasWaitingConnections() {
+        return !startTasks.isEmpty();
+    }
+
     private void runAllowedTasks() {
         while (startedCount < STARTS_PER_INTERVAL && !startTasks.isEmpty()) {
             if (startedCount++ == 0) {

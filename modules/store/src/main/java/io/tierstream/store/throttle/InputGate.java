@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
  * {@link SurgeWindow}, or what its {@linkplain SteadyRates steady rate} appends in {@link #STEADY_HORIZON_SECONDS} if that is
  * more. A stream that is alone on its node has no such limit. Beyond the container's own limit, any request pauses its connection.
  * Paused connections {@linkplain TurnQueue take turns}, and while a stream has any, its other large requests join them.
+ * All do while new connections wait for their start, which long iterations would postpone.
  */
 public final class InputGate {
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -44,6 +45,7 @@ public final class InputGate {
     private final Long2ObjectMap<Flow> flowsByStream = new Long2ObjectLinkedOpenHashMap<>();
     private final Deque<Charge> charges = new ArrayDeque<>();
     private final TurnQueue turns;
+    private final ConnectionStarter starter;
 
     private long intervalStartNanos;
     private long cpuLimitEndNanos;
@@ -93,7 +95,8 @@ public final class InputGate {
         }
     }
 
-    public InputGate(ContainerContext context, SteadyRates steadyRates) {
+    public InputGate(ContainerContext context, SteadyRates steadyRates, ConnectionStarter starter) {
+        this.starter = starter;
         this.context = context;
         this.steadyRates = steadyRates;
         this.window = new SurgeWindow(context.config().maxUncommittedBytes());
@@ -117,7 +120,7 @@ public final class InputGate {
     public void recordRequest(Input input, long streamId, long logBytes, long plainBytes, long nowNanos) {
         Flow flow = chargeFlow(streamId, logBytes);
         boolean large = plainBytes >= largeRequestBytes;
-        if (large && (flow.hasPauses() || isOverLimit(flow, flow.uncommittedBytes, nowNanos))) {
+        if (large && (flow.hasPauses() || starter.hasWaitingConnections() || isOverLimit(flow, flow.uncommittedBytes, nowNanos))) {
             window.recordRequest(logBytes);
             flow.pausedInInterval |= hasLimit(flow, nowNanos);
             turns.pauseInput(input, flow, logBytes, plainBytes, true);
