@@ -120,7 +120,10 @@ public final class InputGate {
     public void recordRequest(Input input, long streamId, long logBytes, long plainBytes, long nowNanos) {
         Flow flow = chargeFlow(streamId, logBytes);
         boolean large = plainBytes >= largeRequestBytes;
-        if (large && (flow.hasPauses() || starter.hasWaitingConnections() || isOverLimit(flow, flow.uncommittedBytes, nowNanos))) {
+        if (large
+                && (flow.hasPauses()
+                        || starter.hasWaitingConnections()
+                        || isOverLimit(flow, flow.uncommittedBytes, nowNanos))) {
             window.recordRequest(logBytes);
             flow.pausedInInterval |= hasLimit(flow, nowNanos);
             turns.pauseInput(input, flow, logBytes, plainBytes, true);

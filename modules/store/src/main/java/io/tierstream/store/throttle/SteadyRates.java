@@ -1,10 +1,10 @@
 package io.tierstream.store.throttle;
 
-import org.jspecify.annotations.Nullable;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The recent rate at which each stream appended to a node's containers without being held back. A stream whose writers send
