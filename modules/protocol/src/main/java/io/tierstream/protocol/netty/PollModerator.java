@@ -12,7 +12,7 @@ final class PollModerator {
     private static final long SHORT_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
     private static final long LONG_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
-    /** From this use of its core, a loop needs the saved CPU more than the lower latency. See journal/batching.md. */
+    /** From this use of its core, a loop without an allowed delay needs the saved CPU more than the lower latency. See journal/batching.md. */
     private static final int LONG_INTERVAL_CPU_PERCENT = 50;
 
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -68,8 +68,9 @@ final class PollModerator {
         if (eventsPerWindow < MIN_EVENTS_PER_WINDOW) {
             return allowedNanos;
         }
-        return Math.max(
-                allowedNanos,
-                cpuPercent.getAsInt() < LONG_INTERVAL_CPU_PERCENT ? SHORT_INTERVAL_NANOS : LONG_INTERVAL_NANOS);
+        if (allowedNanos > 0) {
+            return Math.max(allowedNanos, SHORT_INTERVAL_NANOS);
+        }
+        return cpuPercent.getAsInt() < LONG_INTERVAL_CPU_PERCENT ? SHORT_INTERVAL_NANOS : LONG_INTERVAL_NANOS;
     }
 }

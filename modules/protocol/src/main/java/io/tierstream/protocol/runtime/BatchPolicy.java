@@ -53,13 +53,18 @@ public final class BatchPolicy {
     /** The interval between a replica's writes. Each costs 250 µs of CPU, whatever its size. See journal/commit-latency.md. */
     private static final long MIN_WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private static final long MAX_WRITE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(2500);
+    private static final long MAX_WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /** Bytes a second to one replica. */
     private static final Ramp WRITE_RAMP = new Ramp(130_000_000, 230_000_000);
 
     /** The least interval between entries, as a part of their time in a replica. More frequent ones would only share a write. */
     private static final int CUT_PERCENT_OF_SYNC = 65;
+
+    /** A replica's acknowledgement waits for the container's next poll, so polls are much more frequent than requests. */
+    private static final int POLLS_PER_REQUEST_INTERVAL = 12;
+
+    private static final long MAX_POLL_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
     /** How long requests wait at a saturated container. The rest of a backlog stays in the writers, where a split need not resend it. */
     private static final long TOLERATED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -133,6 +138,11 @@ public final class BatchPolicy {
         long intervalNanos = MIN_WRITE_INTERVAL_NANOS
                 + WRITE_RAMP.computeShare(MAX_WRITE_INTERVAL_NANOS - MIN_WRITE_INTERVAL_NANOS, bytesPerSecond);
         return Math.max(0, Math.min(writeNanos, intervalNanos - writeNanos));
+    }
+
+    /** Returns the delay between a container's polls, given its {@link Intervals#requestNanos}. */
+    public static long computePollDelayNanos(long requestNanos) {
+        return Math.min(requestNanos / POLLS_PER_REQUEST_INTERVAL, MAX_POLL_DELAY_NANOS);
     }
 
     /** Returns the time whose deliveries a connection may have in flight, given its round trip without the wait at the container. */

@@ -24,6 +24,13 @@ class PollModeratorTest {
     }
 
     @Test
+    void prefersAnAllowedDelayToTheCpuUse() {
+        cpuPercent = 60;
+        assertThat(runWindow(200, 300_000)).isEqualTo(300_000);
+        assertThat(runWindow(200, 50_000)).isEqualTo(200_000);
+    }
+
+    @Test
     void usesTheShortestAllowedDelayForOneWindow() {
         assertThat(runWindow(50, 2_000_000)).isEqualTo(2_000_000);
         assertThat(runWindow(50, 2_000_000, 0, 2_000_000)).isZero();

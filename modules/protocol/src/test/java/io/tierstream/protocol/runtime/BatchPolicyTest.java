@@ -18,9 +18,9 @@ class BatchPolicyTest {
         "10, 200, 200",
         "10, 700, 300",
         "10, 1200, 0",
-        "180, 1200, 550",
+        "180, 1200, 300",
         "300, 1000, 1000",
-        "300, 2000, 500",
+        "300, 1500, 500",
         "900, 4000, 0"
     })
     void delaysAWriteForTheRestOfItsIntervalButNoLongerThanTheLastOneTook(

@@ -1,5 +1,6 @@
 package io.tierstream.store.append;
 
+import io.tierstream.protocol.runtime.BatchPolicy;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.runtime.MetricRegistry;
@@ -155,7 +156,9 @@ final class AppendPipeline {
         flushCounts();
         if (requestEventCount > 0) {
             batchingMeter.recordEvents(requestEventCount, nowNanos);
-            context.writer().setMinCutInterval(batchingMeter.getIntervals().cutNanos());
+            BatchPolicy.Intervals intervals = batchingMeter.getIntervals();
+            context.writer().setMinCutInterval(intervals.cutNanos());
+            context.loop().allowPollDelay(BatchPolicy.computePollDelayNanos(intervals.requestNanos()));
         }
     }
 }

@@ -51,7 +51,7 @@ class BatchingMeterTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"300, 1000, 1000, 1000", "300, 3000, 1850, 1950", "300, 15000, 2500, 2500", "5, 15000, 0, 0"})
+    @CsvSource({"300, 1000, 1000, 1000", "300, 3000, 1850, 1950", "300, 15000, 2000, 2000", "5, 15000, 0, 0"})
     void cutsLessOftenForSlowSyncsOnlyWhileBusy(int eventsPerMilli, int syncMicros, long minMicros, long maxMicros) {
         for (int index = 0; index < 1000; index++) {
             meter.recordCommit(0, syncMicros);
