@@ -1,8 +1,8 @@
 package io.tierstream.store.append;
 
-import io.tierstream.protocol.runtime.BatchPolicy;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.runtime.BatchPolicy;
 import io.tierstream.protocol.runtime.MetricRegistry;
 import io.tierstream.protocol.runtime.NodeMetric;
 import io.tierstream.store.log.AcceptedEvents;
