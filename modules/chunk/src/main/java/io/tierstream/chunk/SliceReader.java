@@ -8,6 +8,7 @@ import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
 import java.io.IOException;
@@ -46,9 +47,14 @@ public final class SliceReader {
      *     have an unknown format version or do not hold the events that {@code slice} states
      */
     public static DecodedSlice decodeSlice(Slice slice, ByteBuf bytes) {
+        return decodeSlice(slice, bytes, KeyRange.ALL);
+    }
+
+    /** The same, but the result may lack events outside {@code keys}, in which a null key counts as empty. */
+    public static DecodedSlice decodeSlice(Slice slice, ByteBuf bytes, KeyRange keys) {
         verifyChecksum(slice, bytes);
         ByteBuf input = bytes.slice();
-        return decodeRows(slice, input, input, 0, slice.eventCount(), slice.pageIndexLength());
+        return decodeRows(slice, input, input, 0, slice.eventCount(), slice.pageIndexLength(), keys);
     }
 
     /** Verifies and decodes the bytes of {@code range}, which is the result of {@link PageIndex#locateIndex}. */
@@ -72,12 +78,12 @@ public final class SliceReader {
                 valuePageBytes.slice(),
                 selection.startRowIndex(),
                 selection.endRowIndex(),
-                0);
+                0, KeyRange.ALL);
     }
 
     /** {@code valueInput} is {@code input} itself when the value pages follow the other columns there. */
     private static DecodedSlice decodeRows(
-            Slice slice, ByteBuf input, ByteBuf valueInput, int startRowIndex, int endRowIndex, int trailerLength) {
+            Slice slice, ByteBuf input, ByteBuf valueInput, int startRowIndex, int endRowIndex, int trailerLength, KeyRange keys) {
         try (var pages = new PageReader(input);
                 var valuePages = new PageReader(valueInput)) {
             int version = readVersion(slice, input);
@@ -86,7 +92,7 @@ public final class SliceReader {
                     new ColumnReader(pages, slice.eventCount()),
                     new ColumnReader(valuePages, endRowIndex - startRowIndex),
                     startRowIndex,
-                    version == ChunkFormat.SHREDDED_VERSION ? valueInput : null);
+                    version == ChunkFormat.SHREDDED_VERSION ? valueInput : null, keys);
             while (valueInput.readableBytes() > trailerLength) {
                 valuePages.skipPage(); // Of a declared column.
             }
@@ -116,8 +122,8 @@ public final class SliceReader {
             Slice slice,
             ColumnReader columns,
             ColumnReader valueColumn,
-            int startRowIndex,
-            @Nullable ByteBuf sectionInput)
+            int firstRowIndex,
+            @Nullable ByteBuf sectionInput, KeyRange selectedKeys)
             throws IOException {
         columns.skipConstant();
         columns.skipConstant();
@@ -136,8 +142,10 @@ public final class SliceReader {
                 headers.values().getEntryCount(),
                 headers.names().getEntryCount());
         byte[] @Nullable [] values = valueColumn.readValues();
+        int startRowIndex = sectionInput == null ? firstRowIndex : findRow(keys, selectedKeys.start());
         if (sectionInput != null) {
-            rebuildValues(new ValueRebuilder(sectionInput), keys, values, slice.recordBytes());
+            values = Arrays.copyOfRange(values, startRowIndex, findRow(keys, selectedKeys.end()));
+            rebuildValues(new ValueRebuilder(sectionInput), keys, values, startRowIndex, slice.recordBytes());
         }
         int endRowIndex = startRowIndex + values.length;
         if (values.length < rowIndexes.length) {
@@ -148,16 +156,31 @@ public final class SliceReader {
         return new DecodedSlice(rowIndexes, offsets, keys, appendTimes, eventTimes, headers, values, startRowIndex);
     }
 
+    /** Returns the first of the sorted rows whose key is at least {@code bound}, or the row count. */
+    private static int findRow(@Nullable Bytes[] keys, @Nullable Bytes bound) {
+        int rowIndex = 0;
+        while (rowIndex < keys.length
+                && (bound == null || Objects.requireNonNullElse(keys[rowIndex], Bytes.EMPTY).compareTo(bound) < 0)) {
+            rowIndex++;
+        }
+        return rowIndex;
+    }
+
+    /** {@code values} starts at the row {@code startRowIndex}. */
     private static void rebuildValues(
-            ValueRebuilder rebuilder, @Nullable Bytes[] keys, byte[] @Nullable [] values, int maxBytes) {
+            ValueRebuilder rebuilder, @Nullable Bytes[] keys, byte[] @Nullable [] values, int startRowIndex, int maxBytes) {
         int keyNumber = 0;
         int remainingBytes = maxBytes;
-        for (int rowIndex = 0; rowIndex < keys.length; rowIndex++) {
+        for (int rowIndex = 0; rowIndex < startRowIndex + values.length; rowIndex++) {
             keyNumber += rowIndex > 0 && !Objects.equals(keys[rowIndex], keys[rowIndex - 1]) ? 1 : 0;
+            if (rowIndex < startRowIndex) {
+                rebuilder.skipRow(keyNumber);
+                continue;
+            }
             int length = rebuilder.rebuildRow(keyNumber);
             if (length != ValueRebuilder.NOT_REBUILT) {
                 remainingBytes -= SliceChecks.checkRange("rebuilt length", length, 0, remainingBytes);
-                values[rowIndex] = Arrays.copyOf(rebuilder.getValue(), length);
+                values[rowIndex - startRowIndex] = Arrays.copyOf(rebuilder.getValue(), length);
             }
         }
     }

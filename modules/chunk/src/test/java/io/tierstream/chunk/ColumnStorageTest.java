@@ -9,6 +9,7 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.TierstreamException;
@@ -51,6 +52,18 @@ class ColumnStorageTest {
         for (int index = 0; index < fixtures.size(); index++) {
             assertThat(SliceFixture.decodeEvents(chunk, index))
                     .isEqualTo(fixtures.get(index).events());
+        }
+        for (KeyRange range : List.of(
+                new KeyRange(Bytes.EMPTY, Bytes.ofUtf8("a")),
+                KeyRange.ofKey(Bytes.ofUtf8("a")),
+                KeyRange.ofKey(Bytes.ofUtf8("aa")),
+                new KeyRange(Bytes.ofUtf8("b"), null))) {
+            DecodedSlice selected =
+                    SliceReader.decodeSlice(chunk.slices().get(0), SliceFixture.getSliceBytes(chunk, 0), range);
+            assertThat(StoredEvent.copyEvents(selected))
+                    .isEqualTo(fixtures.get(0).events().stream()
+                            .filter(event -> range.contains(event.key() == null ? Bytes.EMPTY : event.key()))
+                            .toList());
         }
         assertThat(getVersion(chunk, 0)).isEqualTo(ChunkFormat.SHREDDED_VERSION);
         assertThat(getVersion(chunk, 2)).isEqualTo(ChunkFormat.VERSION);

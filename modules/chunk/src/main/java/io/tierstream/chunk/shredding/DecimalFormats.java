@@ -1,6 +1,7 @@
 package io.tierstream.chunk.shredding;
 
 import io.tierstream.protocol.template.Words;
+import java.util.stream.IntStream;
 
 /**
  * Prints an integer as a number, a date, a time or a version. A format is a long, so that a column stores it like any other.
@@ -27,6 +28,13 @@ final class DecimalFormats {
     private static final long UNCOMMON_BITS = ~(7L | 7L << SEPARATORS_SHIFT | 15L << (SEPARATORS_SHIFT + COUNT_BITS));
 
     private static final long ZEROS = 0x3030303030303030L;
+
+    private static final int GROUP_COUNT = 10_000;
+
+    /** The four digits of each index, the most significant in the lowest byte. */
+    private static final int[] DIGITS_BY_GROUP = IntStream.range(0, GROUP_COUNT)
+            .map(group -> group / 1000 | (group / 100 % 10) << 8 | (group / 10 % 10) << 16 | (group % 10) << 24)
+            .toArray();
 
     private DecimalFormats() {}
 
@@ -81,11 +89,9 @@ final class DecimalFormats {
 
     /** Returns the 8 digits of {@code number} in the bytes of a word, the most significant in the lowest. */
     private static long splitDigits(int number) {
-        long halves = number / 10_000 | (long) (number % 10_000) << 32;
-        long hundreds = ((halves * 10_486) >>> 20) & 0x7f0000007fL;
-        long pairs = hundreds | (halves - 100 * hundreds) << 16;
-        long tens = ((pairs * 103) >>> 10) & 0x000f000f000f000fL;
-        return tens | (pairs - 10 * tens) << 8;
+        return number < GROUP_COUNT
+                ? (long) DIGITS_BY_GROUP[number] << Integer.SIZE
+                : DIGITS_BY_GROUP[number / GROUP_COUNT] | (long) DIGITS_BY_GROUP[number % GROUP_COUNT] << Integer.SIZE;
     }
 
     private static int printDigits(long magnitude, long format, byte[] output, int index) {

@@ -42,6 +42,18 @@ final class FieldDecoder {
                 : printHex(Math.toIntExact(format), keyNumber, output, index);
     }
 
+    /** Does what {@link #printField} does, without the printing. */
+    void skipField(int keyNumber) {
+        long format = constantFormat > 0 ? constantFormat : formats.readEntry(keyNumber);
+        if (format <= 0) {
+            selectText(format);
+        }
+        long digitCount = decimal ? Math.min(format, 1) : format;
+        for (int group = 0; group * HEX_GROUP_DIGITS < digitCount; group++) {
+            numbers[group].readEntry(keyNumber);
+        }
+    }
+
     private int printHex(int length, int keyNumber, byte[] output, int index) {
         for (int offset = 0; offset < length; offset += HEX_GROUP_DIGITS) {
             long number = numbers[offset / HEX_GROUP_DIGITS].readEntry(keyNumber)
@@ -56,11 +68,15 @@ final class FieldDecoder {
         return index + length;
     }
 
-    private int copyText(long format, byte[] output, int index) {
+    private void selectText(long format) {
         if (format < 0) {
             textIndex += textLength;
             textLength = Math.toIntExact(-1 - format);
         }
+    }
+
+    private int copyText(long format, byte[] output, int index) {
+        selectText(format);
         System.arraycopy(texts, textIndex, output, index, textLength);
         return index + textLength;
     }

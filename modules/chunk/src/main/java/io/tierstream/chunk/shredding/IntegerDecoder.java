@@ -5,6 +5,17 @@ import java.nio.ByteBuffer;
 
 /** Returns the entries of an {@link IntegerEncoder} in order. Not thread-safe. */
 final class IntegerDecoder {
+    /** For each symbol: its high bits, the mask of its low bits, and their number. A fourth element aligns them. */
+    private static final long[] SYMBOL_TABLE = new long[4 * Residuals.SYMBOL_COUNT];
+
+    static {
+        for (int symbol = 0; symbol < Residuals.SYMBOL_COUNT; symbol++) {
+            SYMBOL_TABLE[4 * symbol] = Residuals.getHighBits(symbol);
+            SYMBOL_TABLE[4 * symbol + 1] = (1L << Residuals.getBitCount(symbol)) - 1;
+            SYMBOL_TABLE[4 * symbol + 2] = Residuals.getBitCount(symbol);
+        }
+    }
+
     private final boolean constant;
     private int leadingCount;
     private long previous;
@@ -66,11 +77,8 @@ final class IntegerDecoder {
     }
 
     private long readResidual(byte storedSymbol) {
-        int symbol = Byte.toUnsignedInt(storedSymbol);
-        return Residuals.combineResidual(symbol, readBits(Residuals.getBitCount(symbol)));
-    }
-
-    private long readBits(int bitCount) {
+        int tableIndex = 4 * Byte.toUnsignedInt(storedSymbol);
+        int bitCount = (int) SYMBOL_TABLE[tableIndex + 2];
         int byteIndex = bitIndex >>> 3;
         int shift = bitIndex & 7;
         long bits = Words.getWord(streams, byteIndex) >>> shift;
@@ -78,6 +86,6 @@ final class IntegerDecoder {
             bits |= (long) streams[byteIndex + Long.BYTES] << (Long.SIZE - shift);
         }
         bitIndex += bitCount;
-        return bits & ((1L << bitCount) - 1);
+        return SYMBOL_TABLE[tableIndex] | (bits & SYMBOL_TABLE[tableIndex + 1]);
     }
 }

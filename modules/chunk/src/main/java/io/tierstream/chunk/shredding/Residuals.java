@@ -21,9 +21,9 @@ final class Residuals {
         return count - (count >> 31);
     }
 
-    static long combineResidual(int symbol, long lowBits) {
+    /** Returns the residual of {@code symbol} with its low bits clear. */
+    static long getHighBits(int symbol) {
         int bitCount = getBitCount(symbol);
-        long highBits = (long) ((symbol >>> 1) - 2 * bitCount) ^ -(symbol & 1);
-        return highBits << bitCount | lowBits;
+        return ((long) ((symbol >>> 1) - 2 * bitCount) ^ -(symbol & 1)) << bitCount;
     }
 }

@@ -9,6 +9,7 @@ import io.tierstream.protocol.template.Words;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,10 @@ public final class ValueRebuilder {
             successors = stateSteps;
             int choice = Math.toIntExact(stateChoices.getConstant(-1));
             next = choice < 0 ? null : stateSteps[choice];
+        }
+
+        Step findNext(IntegerDecoder stateChoices, int keyNumber) {
+            return next != null ? next : successors[(int) stateChoices.readEntry(keyNumber)];
         }
 
         /** Returns the end of the constant and the field. */
@@ -119,9 +124,25 @@ public final class ValueRebuilder {
         }
         int index = 0;
         for (Step step = start; step.choices != null; ) {
-            step = step.next != null ? step.next : step.successors[(int) step.choices.readEntry(keyNumber)];
+            step = step.findNext(step.choices, keyNumber);
             index = step.printText(keyNumber, value, index);
         }
         return index;
+    }
+
+    /** Passes the next row in about half of the time. */
+    public void skipRow(int keyNumber) {
+        if (rebuiltFlags.readEntry(keyNumber) == 0) {
+            return;
+        }
+        int length = 0;
+        for (Step step = start; step.choices != null; ) {
+            step = step.findNext(step.choices, keyNumber);
+            // Malformed choices could otherwise follow a cycle forever.
+            length = Objects.checkIndex(length + step.length, value.length);
+            if (step.field != null) {
+                step.field.skipField(keyNumber);
+            }
+        }
     }
 }

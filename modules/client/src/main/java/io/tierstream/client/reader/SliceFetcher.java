@@ -38,13 +38,13 @@ final class SliceFetcher {
      * @param keys the selected keys, or null if they are all keys of the slice
      */
     Fetch startFetch(Slice slice, @Nullable KeyRange keys, Runnable listener) {
-        var fetch = new Fetch(slice, listener);
+        var fetch = new Fetch(slice, Objects.requireNonNullElse(keys, KeyRange.ALL), listener);
         openFetches.add(fetch);
         Slice indexRange = PageIndex.locateIndex(slice);
         if (keys == null || indexRange == null || slice.byteLength() < MIN_PARTIAL_SLICE_BYTES) {
             fetch.fetchRanges(List.of(slice), fetch::markComplete);
         } else {
-            fetch.fetchRanges(List.of(indexRange), () -> fetch.fetchPages(indexRange, keys));
+            fetch.fetchRanges(List.of(indexRange), () -> fetch.fetchPages(indexRange));
         }
         return fetch;
     }
@@ -57,13 +57,15 @@ final class SliceFetcher {
     /** The stored bytes of one slice, on their way or waiting to be decoded. */
     final class Fetch {
         private final Slice slice;
+        private final KeyRange keys;
         private final Runnable listener;
         private final Map<Integer, ByteBuf> buffersByRange = new TreeMap<>();
         private PageIndex.@Nullable Selection selection;
         private @Nullable TierstreamException failure;
         private boolean complete;
 
-        private Fetch(Slice slice, Runnable listener) {
+        private Fetch(Slice slice, KeyRange keys, Runnable listener) {
+            this.keys = keys;
             this.slice = slice;
             this.listener = listener;
         }
@@ -108,11 +110,11 @@ final class SliceFetcher {
             }
             return decoder.selectEvents(
                     selection == null
-                            ? SliceReader.decodeSlice(slice, getBuffer(0))
+                            ? SliceReader.decodeSlice(slice, getBuffer(0), keys)
                             : SliceReader.decodeSelection(selection, getBuffer(0), getBuffer(1)));
         }
 
-        private void fetchPages(Slice indexRange, KeyRange keys) {
+        private void fetchPages(Slice indexRange) {
             try {
                 selection =
                         SliceReader.decodePageIndex(indexRange, getBuffer(0)).selectPages(slice, keys);
