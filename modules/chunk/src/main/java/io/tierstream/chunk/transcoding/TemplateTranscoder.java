@@ -148,7 +148,7 @@ public final class TemplateTranscoder {
             cell.symbolEndIndex = index;
             int equalBitCount = Long.numberOfTrailingZeros(difference);
             changes[changeIndex] = word;
-            changes[changeIndex + 1] = plainIndex << Byte.SIZE | cell.flags | equalBitCount;
+            changes[changeIndex + 1] = (long) plainIndex << Byte.SIZE | cell.flags | equalBitCount;
             changeIndex += (~equalBitCount >>> 5) & 2;
             last = cell;
         }
