@@ -78,12 +78,19 @@ public final class SliceReader {
                 valuePageBytes.slice(),
                 selection.startRowIndex(),
                 selection.endRowIndex(),
-                0, KeyRange.ALL);
+                0,
+                KeyRange.ALL);
     }
 
     /** {@code valueInput} is {@code input} itself when the value pages follow the other columns there. */
     private static DecodedSlice decodeRows(
-            Slice slice, ByteBuf input, ByteBuf valueInput, int startRowIndex, int endRowIndex, int trailerLength, KeyRange keys) {
+            Slice slice,
+            ByteBuf input,
+            ByteBuf valueInput,
+            int startRowIndex,
+            int endRowIndex,
+            int trailerLength,
+            KeyRange keys) {
         try (var pages = new PageReader(input);
                 var valuePages = new PageReader(valueInput)) {
             int version = readVersion(slice, input);
@@ -92,7 +99,8 @@ public final class SliceReader {
                     new ColumnReader(pages, slice.eventCount()),
                     new ColumnReader(valuePages, endRowIndex - startRowIndex),
                     startRowIndex,
-                    version == ChunkFormat.SHREDDED_VERSION ? valueInput : null, keys);
+                    version == ChunkFormat.SHREDDED_VERSION ? valueInput : null,
+                    keys);
             while (valueInput.readableBytes() > trailerLength) {
                 valuePages.skipPage(); // Of a declared column.
             }
@@ -123,7 +131,8 @@ public final class SliceReader {
             ColumnReader columns,
             ColumnReader valueColumn,
             int firstRowIndex,
-            @Nullable ByteBuf sectionInput, KeyRange selectedKeys)
+            @Nullable ByteBuf sectionInput,
+            KeyRange selectedKeys)
             throws IOException {
         columns.skipConstant();
         columns.skipConstant();
@@ -160,7 +169,10 @@ public final class SliceReader {
     private static int findRow(@Nullable Bytes[] keys, @Nullable Bytes bound) {
         int rowIndex = 0;
         while (rowIndex < keys.length
-                && (bound == null || Objects.requireNonNullElse(keys[rowIndex], Bytes.EMPTY).compareTo(bound) < 0)) {
+                && (bound == null
+                        || Objects.requireNonNullElse(keys[rowIndex], Bytes.EMPTY)
+                                        .compareTo(bound)
+                                < 0)) {
             rowIndex++;
         }
         return rowIndex;
@@ -168,7 +180,11 @@ public final class SliceReader {
 
     /** {@code values} starts at the row {@code startRowIndex}. */
     private static void rebuildValues(
-            ValueRebuilder rebuilder, @Nullable Bytes[] keys, byte[] @Nullable [] values, int startRowIndex, int maxBytes) {
+            ValueRebuilder rebuilder,
+            @Nullable Bytes[] keys,
+            byte[] @Nullable [] values,
+            int startRowIndex,
+            int maxBytes) {
         int keyNumber = 0;
         int remainingBytes = maxBytes;
         for (int rowIndex = 0; rowIndex < startRowIndex + values.length; rowIndex++) {
