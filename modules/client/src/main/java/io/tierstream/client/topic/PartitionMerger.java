@@ -38,6 +38,9 @@ public final class PartitionMerger implements SegmentFeed.Sink {
     /** After this, a merge that waits for an unavailable segment stops delaying the other partitions of its feed. */
     private static final long MAX_CREDIT_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** The next push of a segment that has had one within this time is likely to come sooner than a watermark, and costs nothing. */
+    private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+
     private static final int EVENT_OVERHEAD_BYTES = 96;
     private static final int HEADER_OVERHEAD_BYTES = 64;
 
@@ -65,6 +68,7 @@ public final class PartitionMerger implements SegmentFeed.Sink {
     private long progressNanos;
     private boolean mergeScheduled;
     private boolean creditCheckScheduled;
+    private boolean silenceCheckScheduled;
     private boolean closed;
 
     /** A segment that is being read. */
@@ -75,6 +79,7 @@ public final class PartitionMerger implements SegmentFeed.Sink {
         long keyMicros = Long.MIN_VALUE;
         long byteCount;
         long receivedOffset;
+        long receivedNanos;
 
         /** No event from {@code receivedOffset} on, in the segment or a descendant, has an earlier append time. */
         long boundMicros = Long.MIN_VALUE;
@@ -139,10 +144,12 @@ public final class PartitionMerger implements SegmentFeed.Sink {
             return;
         }
         listener.getLeases().addLease(lease);
+        long nowNanos = loop.getNanos();
         Source source = null;
         for (Event event : events) {
             if (source == null || source.segment.segmentId() != event.segmentId()) {
                 source = requireNonNull(sourcesById.get(event.segmentId()));
+                source.receivedNanos = nowNanos;
             }
             if (event.offset() != source.receivedOffset++ || event.appendTimeMicros() < source.boundMicros) {
                 onFailure(createOrderError(source, event), true);
@@ -199,6 +206,7 @@ public final class PartitionMerger implements SegmentFeed.Sink {
 
     private void addSource(SegmentInfo segment, long offset) {
         var source = new Source(segment, !deliveredRange.encloses(segment.range()), offset);
+        source.receivedNanos = loop.getNanos() - MIN_SILENCE_NANOS;
         sourcesById.put(segment.segmentId(), source);
         sourcesByKey.add(source);
 
@@ -353,8 +361,23 @@ public final class PartitionMerger implements SegmentFeed.Sink {
                     && !source.watermarkRequested
                     && source.receivedOffset >= source.watermarkOffset
                     && Math.max(source.boundMicros, source.watermarkMicros) < neededMicros) {
-                requestWatermark(source, neededMicros);
+                long remainingNanos = source.receivedNanos + MIN_SILENCE_NANOS - loop.getNanos();
+                if (remainingNanos > 0) {
+                    scheduleSilenceCheck(remainingNanos);
+                } else {
+                    requestWatermark(source, neededMicros);
+                }
             }
+        }
+    }
+
+    private void scheduleSilenceCheck(long delayNanos) {
+        if (!silenceCheckScheduled) {
+            silenceCheckScheduled = true;
+            loop.schedule(delayNanos, () -> {
+                silenceCheckScheduled = false;
+                requestWatermarks();
+            });
         }
     }
 
