@@ -87,7 +87,7 @@ final class StreamSettingOptions {
             names = "--topic-partitions",
             paramLabel = "N",
             description =
-                    "The Kafka partitions of a hashed stream. Initially 12. A change gives all events new offsets.")
+                    "The Kafka partitions of a hashed stream, initially 12. An update also divides an ordered one by its segments. A change gives all events new offsets.")
     @Nullable
     Integer topicPartitionCount;
 

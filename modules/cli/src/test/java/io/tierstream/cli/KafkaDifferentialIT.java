@@ -1,5 +1,9 @@
 package io.tierstream.cli;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.TopicOptions;
+import org.apache.kafka.clients.admin.NewPartitions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -33,7 +37,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Runs the same {@link ProduceScript}s against tierstream and, after {@code bin/build-kafka-peer}, against Kafka's brokers. Both
  * give the same final answers, offsets and records, except that tierstream refuses the records that Kafka acknowledges and drops,
- * and may acknowledge the retry of an older batch that it has stored.
+ * and may acknowledge the retry of an older batch that it has stored. They also give the answers of the {@link AdminScript}.
  */
 class KafkaDifferentialIT {
     @RegisterExtension
@@ -66,6 +70,32 @@ class KafkaDifferentialIT {
     }
 
     @Test
+    void administrationAnswersLikeKafka() throws Exception {
+        AdminScript.runScript(KafkaClients.of(CLUSTER));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ORDERED", "HASHED"})
+    void offsetsOfAKeyedStreamAnswerLikeKafka(Routing routing) throws Exception {
+        String topic = "offsets-" + routing;
+        var config = new StreamConfig(routing, StreamConfig.DEFAULT.segmentTargetBytesPerSecond(), 0, Priority.NORMAL);
+        CLUSTER.getClient().getAdmin().createStream(topic, config, List.of(), TopicOptions.ofPartitionCount(1));
+        CLUSTER.getClient().getAdmin().scaleStream(topic, List.of(Bytes.ofUtf8("2"), Bytes.ofUtf8("4")), List.of());
+
+        AdminScript.checkOffsets(KafkaClients.of(CLUSTER), topic);
+        AdminScript.checkAddedPartitions(KafkaClients.of(CLUSTER), topic);
+    }
+
+    @Test
+    void refusesToAddPartitionsToAPartitionedStream() {
+        CLUSTER.getClient().getAdmin().createStream("fixed", StreamConfig.DEFAULT.withPartitions(1), List.of());
+        try (Admin admin = KafkaClients.of(CLUSTER).createAdmin()) {
+            assertThat(AdminScript.findError(admin.createPartitions(Map.of("fixed", NewPartitions.increaseTo(2))).all()))
+                    .isEqualTo(Errors.POLICY_VIOLATION);
+        }
+    }
+
+    @Test
     void kafkaGivesTheScriptedAnswers(@TempDir Path directory) throws Exception {
         assumeTrue(Files.isDirectory(PEER_DIRECTORY), "bin/build-kafka-peer has not been run");
         var options =
@@ -81,6 +111,8 @@ class KafkaDifferentialIT {
                             .get();
                     runScript(seed, kafka, "topic-" + seed, Destination.KAFKA);
                 }
+                AdminScript.runScript(kafka);
+                AdminScript.checkAddedPartitions(kafka, AdminScript.OFFSETS_TOPIC);
             }
         }
     }

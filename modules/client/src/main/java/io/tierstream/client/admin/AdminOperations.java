@@ -1,5 +1,6 @@
 package io.tierstream.client.admin;
 
+import io.tierstream.protocol.model.Topic;
 import io.tierstream.client.Admin;
 import io.tierstream.client.RestoreResult;
 import io.tierstream.client.StreamDescription;
@@ -110,11 +111,12 @@ public final class AdminOperations {
             return changeSettings(name, update, topic);
         }
         return getLayoutForChange(name)
-                .thenCompose(layout -> scaleSegments(
-                        layout.stream(),
-                        topic.computeBoundaries(layout.stream().config().routing()),
-                        List.of()))
-                .thenCompose(ignored -> changeSettings(name, update, topic))
+                .thenCompose(layout -> {
+                    Routing routing = layout.stream().config().routing();
+                    TopicOptions divided = topic.divideSegments(routing, layout.segments());
+                    return scaleSegments(layout.stream(), divided.computeBoundaries(routing), List.of())
+                            .thenCompose(ignored -> changeSettings(name, update, divided));
+                })
                 .thenCompose(layout -> LayoutParts.split(layout.segments())
                         .sendInOrder((index, part) -> scaleSegments(
                                 layout.stream(),
@@ -185,6 +187,31 @@ public final class AdminOperations {
                         layout, new TruncateStream(name, layout.stream().streamId(), beforeMicros)));
     }
 
+    /** Raises the start offsets of partitions, and truncates the stream as far as all its partitions have been deleted. */
+    public CompletableFuture<Layout> deleteRecords(StreamInfo stream, List<Topic.Deletion> deletions) {
+        var topic = new TopicOptions(List.of(), 0, List.of(), List.of(), deletions);
+        return prepareUpdate(stream.name())
+                .thenCompose(prepared -> configureStream(
+                        stream.name(),
+                        new UpdatePrepared(prepared.requestToken(), stream.streamId(), prepared.configVersion()),
+                        new StreamUpdate(null, null, null),
+                        topic))
+                .thenApply(layout -> {
+                    truncateDeletedRecords(layout);
+                    return layout;
+                });
+    }
+
+    /** Nothing waits for the truncation, which needs the object store. If it fails, the next deletion repeats it. */
+    private void truncateDeletedRecords(Layout layout) {
+        StreamInfo stream = layout.stream();
+        List<Topic.Deletion> deletions = stream.getTopic().deletions();
+        long beforeMicros = deletions.stream().mapToLong(Topic.Deletion::minAppendTimeMicros).min().orElse(0);
+        if (deletions.size() == stream.countPartitions() && beforeMicros > Math.max(layout.startTimeMicros(), 0)) {
+            var unused = cluster.callController(new TruncateStream(stream.name(), stream.streamId(), beforeMicros), Success.class);
+        }
+    }
+
     /** Returns the time before which it has truncated. It measures the age again if the cluster time is set meanwhile. */
     public CompletableFuture<Instant> truncateStream(String name, Duration age) {
         return getLayoutForChange(name).thenCompose(layout -> truncateByAge(layout, age));
@@ -220,6 +247,13 @@ public final class AdminOperations {
         return getLayoutForChange(name)
                 .thenCompose(layout -> removeEvents(
                         layout, new DeleteStream(name, layout.stream().streamId())));
+    }
+
+    /** Fails with {@code STREAM_NOT_FOUND} if the name of {@code stream} belongs to another one. */
+    public CompletableFuture<Void> deleteStream(StreamInfo stream) {
+        return getLayoutForChange(stream.name())
+                .thenCompose(layout -> removeEvents(
+                        StreamStarts.checkSameStream(stream, layout), new DeleteStream(stream.name(), stream.streamId())));
     }
 
     public CompletableFuture<List<StreamInfo>> listStreams() {

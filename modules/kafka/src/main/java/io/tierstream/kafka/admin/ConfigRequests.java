@@ -160,14 +160,7 @@ public record ConfigRequests(Backend backend) {
         if (resource.resourceType() == ConfigResource.Type.TOPIC.id()) {
             lookup = backend.getTopicCluster()
                     .fetchCurrentLayout(resource.resourceName(), false)
-                    .thenAccept(layout -> {
-                        addEntries(entries, TopicSettings.DEFAULTS, ConfigSource.DEFAULT_CONFIG, false);
-                        if (layout.stream().config().retentionBytes() > 0) {
-                            entries.remove(TopicSettings.RETENTION_BYTES);
-                        }
-                        addEntries(
-                                entries, TopicSettings.of(layout.stream()).values(), ConfigSource.TOPIC_CONFIG, false);
-                    });
+                    .thenAccept(layout -> entries.putAll(describeTopic(layout.stream())));
         } else if (resource.resourceType() == ConfigResource.Type.BROKER.id()
                 && !resource.resourceName().isEmpty()) {
             addEntries(entries, describeBroker(), ConfigSource.STATIC_BROKER_CONFIG, true);
@@ -181,6 +174,16 @@ public record ConfigRequests(Backend backend) {
                     .setErrorCode(error.error().code())
                     .setErrorMessage(error.message());
         });
+    }
+
+    static Map<String, DescribeConfigsResourceResult> describeTopic(StreamInfo stream) {
+        Map<String, DescribeConfigsResourceResult> entries = new TreeMap<>();
+        addEntries(entries, TopicSettings.DEFAULTS, ConfigSource.DEFAULT_CONFIG, false);
+        if (stream.config().retentionBytes() > 0) {
+            entries.remove(TopicSettings.RETENTION_BYTES);
+        }
+        addEntries(entries, TopicSettings.of(stream).values(), ConfigSource.TOPIC_CONFIG, false);
+        return entries;
     }
 
     /** Returns the defaults that tools read before they create topics. Metadata names one replica for each partition. */

@@ -1,5 +1,9 @@
 package io.tierstream.kafka.admin;
 
+import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.admin.AdminOperations;
@@ -38,10 +42,11 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopi
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 
-/** Serves Metadata and FindCoordinator.  */
+/** Serves Metadata, DescribeCluster and FindCoordinator.  */
 public record MetadataRequests(Backend backend) {
     private static final int MAX_TOPIC_COUNT = 10_000;
     private static final short FIRST_VERSION_WITH_RELIABLE_EPOCHS = 9;
+ private static final short FIRST_VERSION_WITH_ID_LOOKUPS = 12;
 
     /** The optional fields of a response. Requests for all topics share a response only if these are equal. */
     public record Fields(boolean epochs, boolean clusterOperations, boolean topicOperations) {}
@@ -54,8 +59,8 @@ public record MetadataRequests(Backend backend) {
             throw Errors.INVALID_REQUEST.exception("topic count=%d exceeds the limit of %d"
                     .formatted(request.topics().size(), MAX_TOPIC_COUNT));
         }
-        if (request.topics() != null && request.topics().stream().anyMatch(topic -> topic.name() == null)) {
-            throw Errors.INVALID_REQUEST.exception("a topic must be requested by its name");
+        if (version < FIRST_VERSION_WITH_ID_LOOKUPS && request.topics() != null && request.topics().stream().anyMatch(MetadataRequests::isRequestedById)) {
+            throw Errors.INVALID_REQUEST.exception("version=%d must request a topic by its name".formatted(version));
         }
         boolean withEpochs = clientKind == ClientKind.JAVA && version >= FIRST_VERSION_WITH_RELIABLE_EPOCHS;
         boolean allTopics =
@@ -79,21 +84,12 @@ public record MetadataRequests(Backend backend) {
                 ? new AdminOperations(backend.getCluster())
                         .listStreams()
                         .thenCompose(streams -> Futures.collectResults(streams.stream()
-                                .flatMap(MetadataRequests::listTopics)
+                                .flatMap(TopicIds::listTopics)
                                 .map(stream -> describeStream(stream, brokers, withEpochs))
                                 .toList()))
-                : Futures.collectResults(request.topics().stream()
-                        .map(MetadataRequestTopic::name)
-                        .distinct()
-                        .map(name -> describeTopic(name, brokers, withEpochs)
-                                .thenCompose(topic -> request.allowAutoTopicCreation()
-                                        ? createIfMissing(topic, brokers, withEpochs)
-                                        : completedFuture(topic)))
-                        .toList());
-        return topics.thenApply(results -> {
-            if (brokers.nodes().isEmpty()) {
-                throw Errors.BROKER_NOT_AVAILABLE.exception("the node has not joined its cluster yet");
-            }
+                : describeRequestedTopics(request, brokers, withEpochs);
+ return topics.thenApply(results -> {
+ checkJoined(brokers);
             var response = new MetadataResponseData()
                     .setClusterId(brokers.view().clusterId())
                     .setControllerId(brokers.chooseBroker(0));
@@ -108,7 +104,7 @@ public record MetadataRequests(Backend backend) {
                 response.setClusterAuthorizedOperations(AuthorizedOperations.encodeForCluster(backend.getTokenInfo()));
             }
             if (request.includeTopicAuthorizedOperations()) {
-                results.forEach(topic -> topic.setTopicAuthorizedOperations(
+                results.stream().filter(topic -> topic.name() != null).forEach(topic -> topic.setTopicAuthorizedOperations(
                         AuthorizedOperations.encodeForTopic(backend.getTokenInfo(), topic.name())));
             }
             response.topics().addAll(results);
@@ -116,8 +112,67 @@ public record MetadataRequests(Backend backend) {
         });
     }
 
-    public CompletableFuture<FindCoordinatorResponseData> findCoordinator(
-            FindCoordinatorRequestData request, ClientKind clientKind) {
+    /** As in Kafka, a request with any topic id gets no answer for its names. */
+    private CompletableFuture<List<MetadataResponseTopic>> describeRequestedTopics(
+            MetadataRequestData request, Brokers brokers, boolean withEpochs) {
+        List<Uuid> ids = request.topics().stream()
+                .filter(MetadataRequests::isRequestedById)
+                .map(MetadataRequestTopic::topicId)
+                .distinct()
+                .toList();
+        if (!ids.isEmpty()) {
+            return TopicIds.listStreams(backend)
+                    .thenCompose(streams -> Futures.collectResults(ids.stream()
+                            .map(id -> describeTopicWithId(id, streams.get(id), brokers, withEpochs))
+                            .toList()));
+        }
+        return Futures.collectResults(request.topics().stream()
+                .map(MetadataRequestTopic::name)
+                .distinct()
+                .map(name -> describeTopic(name, brokers, withEpochs)
+                        .thenCompose(topic -> request.allowAutoTopicCreation()
+                                ? createIfMissing(topic, brokers, withEpochs)
+                                : completedFuture(topic)))
+                .toList());
+    }
+
+    private static boolean isRequestedById(MetadataRequestTopic topic) {
+        return topic.name() == null || !topic.topicId().equals(Uuid.ZERO_UUID);
+    }
+
+    private CompletableFuture<MetadataResponseTopic> describeTopicWithId(
+            Uuid id, @Nullable StreamInfo stream, Brokers brokers, boolean withEpochs) {
+        var unknown = new MetadataResponseTopic().setName(null).setTopicId(id).setErrorCode(Errors.UNKNOWN_TOPIC_ID.code());
+        return stream == null
+                ? completedFuture(unknown)
+                : describeStream(stream, brokers, withEpochs)
+                        .thenApply(topic -> topic.errorCode() != Errors.NONE.code() || topic.topicId().equals(id) ? topic.setTopicId(id) : unknown);
+    }
+
+    public CompletableFuture<DescribeClusterResponseData> describeBrokers(DescribeClusterRequestData request) {
+        return backend.getPeerProbe().selectBrokers().thenApply(brokers -> {
+            checkJoined(brokers);
+            var response = new DescribeClusterResponseData()
+                    .setClusterId(brokers.view().clusterId())
+                    .setControllerId(brokers.chooseBroker(0));
+            brokers.nodes().forEach(node -> response.brokers().add(new DescribeClusterBroker()
+                    .setBrokerId(node.nodeId())
+                    .setHost(node.address().host())
+                    .setPort(node.kafkaPort())
+                    .setRack(node.zone())));
+            return request.includeClusterAuthorizedOperations()
+                    ? response.setClusterAuthorizedOperations(AuthorizedOperations.encodeForCluster(backend.getTokenInfo()))
+                    : response;
+        });
+    }
+
+    private static void checkJoined(Brokers brokers) {
+        if (brokers.nodes().isEmpty()) {
+            throw Errors.BROKER_NOT_AVAILABLE.exception("the node has not joined its cluster yet");
+        }
+    }
+
+    public CompletableFuture<FindCoordinatorResponseData> findCoordinator(FindCoordinatorRequestData request, ClientKind clientKind) {
         return backend.getPeerProbe()
                 .selectBrokers()
                 .thenApply(brokers -> describeCoordinator(request, clientKind, brokers));
@@ -157,10 +212,7 @@ public record MetadataRequests(Backend backend) {
                 .thenCompose(name -> describeTopic(name, brokers, withEpochs));
     }
 
-    private static Stream<StreamInfo> listTopics(StreamInfo stream) {
-        return Stream.concat(
-                Stream.of(stream), stream.getTopic().prefixTopics().stream().map(stream::asPrefixTopic));
-    }
+    
 
     private CompletableFuture<MetadataResponseTopic> describeStream(
             StreamInfo stream, Brokers brokers, boolean withEpochs) {
@@ -191,14 +243,12 @@ public record MetadataRequests(Backend backend) {
             StreamInfo stream, List<SegmentInfo> segments, Brokers brokers, boolean withEpochs) {
         int partitionCount = stream.countPartitions();
         int leaderEpoch = withEpochs ? LeaderEpochs.computeEpoch(stream.streamId()) : LeaderEpochs.NONE;
-        PrefixTopic prefixTopic = stream.findOwnPrefixTopic();
-        int topicNumber =
-                prefixTopic == null ? 0 : 1 + stream.getTopic().prefixTopics().indexOf(prefixTopic);
+        
         // A new topic id lets a client accept fewer partitions, and the lower epoch of a cluster which has replaced its
         // own.
         var topic = new MetadataResponseTopic()
                 .setName(stream.name())
-                .setTopicId(new Uuid(stream.streamId(), stream.nonce() + topicNumber));
+                .setTopicId(TopicIds.getId(stream));
         return topic.setPartitions(new AbstractList<>() {
             @Override
             public int size() {
@@ -210,7 +260,7 @@ public record MetadataRequests(Backend backend) {
                 Objects.checkIndex(partition, partitionCount);
                 int leaderId = stream.config().isPartitioned()
                         ? brokers.chooseLeader(segments.get(partition))
-                        : brokers.chooseBroker(stream.streamId() * Partitions.MAX_COUNT + partition);
+                        : brokers.chooseInTurn(stream.streamId() + partition);
                 return new MetadataResponsePartition()
                         .setPartitionIndex(partition)
                         .setLeaderId(leaderId)

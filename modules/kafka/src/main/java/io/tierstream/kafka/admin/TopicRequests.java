@@ -1,5 +1,18 @@
 package io.tierstream.kafka.admin;
 
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import java.util.Map;
+import java.util.stream.Stream;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.client.StreamUpdate;
+import org.apache.kafka.common.Uuid;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tierstream.client.admin.AdminOperations;
@@ -31,37 +44,85 @@ import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicRe
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 
-/** Serves CreateTopics and DeleteTopics. A topic that a Kafka client creates is a partitioned stream. */
+/** Serves CreateTopics, DeleteTopics and CreatePartitions. A topic that a Kafka client creates is a partitioned stream. */
 public record TopicRequests(Backend backend) {
     public CompletableFuture<CreateTopicsResponseData> createTopics(
             CreateTopicsRequestData request, ChangeGuard guard) {
         var response = new CreateTopicsResponseData();
         var topicGuard = new TopicChangeGuard(guard);
         return Futures.collectResults(request.topics().stream()
-                        .map(topic -> convertOutcome(createTopic(topic, request.validateOnly(), topicGuard))
-                                .thenApply(error -> new CreatableTopicResult()
-                                        .setName(topic.name())
-                                        .setErrorCode(error.error().code())
-                                        .setErrorMessage(error.message())))
+                        .map(topic -> describeCreation(topic, request.validateOnly(), topicGuard))
                         .toList())
                 .thenApply(results -> response.setTopics(new CreatableTopicResultCollection(results)));
     }
 
+    private CompletableFuture<CreatableTopicResult> describeCreation(CreatableTopic topic, boolean validateOnly, ChangeGuard guard) {
+        var result = new CreatableTopicResult().setName(topic.name());
+        return convertOutcome(createTopic(topic, validateOnly, guard).thenAccept(stream -> result.setTopicId(TopicIds.getId(stream))
+                        .setNumPartitions(stream.countPartitions())
+                        .setReplicationFactor((short) 1)
+                        .setConfigs(ConfigRequests.describeTopic(stream).values().stream()
+                                .map(entry -> new CreatableTopicConfigs().setName(entry.name()).setValue(entry.value()).setConfigSource(entry.configSource()))
+                                .toList())))
+                .thenApply(error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
+    }
+
     public CompletableFuture<DeleteTopicsResponseData> deleteTopics(
             DeleteTopicsRequestData request, ChangeGuard guard) {
-        var topicGuard = new TopicChangeGuard(guard);
-        return Futures.collectResults(request.topicNames().stream()
-                        .distinct()
-                        .map(name -> convertOutcome(deleteTopic(name, topicGuard))
-                                .thenApply(error -> new DeletableTopicResult()
-                                        .setName(name)
-                                        .setErrorCode(error.error().code())))
-                        .toList())
+        var admin = new AdminOperations(backend.getCluster(), new TopicChangeGuard(guard));
+        List<DeleteTopicState> topics = Stream.concat(
+                        request.topicNames().stream().map(name -> new DeleteTopicState().setName(name)), request.topics().stream())
+                .distinct()
+                .toList();
+        CompletableFuture<Map<Uuid, StreamInfo>> streams = topics.stream().allMatch(topic -> topic.name() != null)
+                ? completedFuture(Map.of())
+                : TopicIds.listStreams(backend);
+        return Futures.collectResults(topics.stream().map(topic -> deleteTopic(topic, streams, admin)).toList())
                 .thenApply(results ->
                         new DeleteTopicsResponseData().setResponses(new DeletableTopicResultCollection(results)));
     }
 
-    CompletableFuture<?> createTopic(CreatableTopic topic, boolean validateOnly, ChangeGuard guard) {
+    public CompletableFuture<CreatePartitionsResponseData> createPartitions(CreatePartitionsRequestData request, ChangeGuard guard) {
+        var admin = new AdminOperations(backend.getCluster(), new TopicChangeGuard(guard));
+        return Futures.collectResults(request.topics().stream()
+                        .map(topic -> convertOutcome(admin.getLayout(topic.name()).thenCompose(layout -> {
+                                    TopicOptions partitions = parsePartitions(topic, layout);
+                                    return request.validateOnly()
+                                            ? completedFuture(layout)
+                                            : admin.updateStream(topic.name(), new StreamUpdate(null, null, null), partitions);
+                                }))
+                                .thenApply(error -> new CreatePartitionsTopicResult()
+                                        .setName(topic.name())
+                                        .setErrorCode(error.error().code())
+                                        .setErrorMessage(error.message())))
+                        .toList())
+                .thenApply(results -> new CreatePartitionsResponseData().setResults(results));
+    }
+
+    private static TopicOptions parsePartitions(CreatePartitionsTopic topic, Layout layout) {
+        StreamInfo stream = layout.stream();
+        if (topic.count() <= stream.countPartitions()) {
+            throw Errors.INVALID_PARTITIONS.exception("partitions=%d must exceed the %d of topic='%s'"
+                    .formatted(topic.count(), stream.countPartitions(), topic.name()));
+        }
+        if (topic.assignments() != null) {
+            throw createAssignmentException();
+        }
+        if (stream.config().isPartitioned()) {
+            throw Errors.POLICY_VIOLATION.exception(("topic='%s' has routing=PARTITIONED, whose keys would lose their order in other"
+                            + " partitions; a stream with routing=HASHED can get more").formatted(topic.name()));
+        }
+        TopicOptions partitions = TopicOptions.ofPartitionCount(topic.count()).divideSegments(stream.config().routing(), layout.segments());
+        var _ = partitions.changeTopic(stream.config().routing(), stream.getTopic()); // Checks the limits.
+        return partitions;
+    }
+
+    private static ApiException createAssignmentException() {
+        return Errors.INVALID_REPLICA_ASSIGNMENT.exception("the controller assigns partitions; pass only their number");
+    }
+
+    /** With {@code validateOnly}, the result has the id 0. */
+    CompletableFuture<StreamInfo> createTopic(CreatableTopic topic, boolean validateOnly, ChangeGuard guard) {
         TopicSettings settings;
         StreamConfig config;
         try {
@@ -71,10 +132,11 @@ public record TopicRequests(Backend backend) {
         } catch (ApiException exception) {
             return failedFuture(exception);
         }
+        var options = new TopicOptions(List.of(), 0, settings.selectStored());
         if (!validateOnly) {
             return new AdminOperations(backend.getCluster(), guard)
-                    .createStream(
-                            topic.name(), config, List.of(), new TopicOptions(List.of(), 0, settings.selectStored()));
+                    .createStream(topic.name(), config, List.of(), options)
+                    .thenApply(Layout::stream);
         }
         return backend.getCluster().fetchCurrentLayout(topic.name(), false).handle((_, error) -> {
             if (error == null) {
@@ -82,20 +144,35 @@ public record TopicRequests(Backend backend) {
             } else if (!Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)) {
                 throw Failures.unwrapError(error);
             }
-            return config;
+            return new StreamInfo(0, topic.name(), config, 0, 0, options.createTopic(config.routing(), List.of()));
         });
     }
 
-    private CompletableFuture<?> deleteTopic(String name, ChangeGuard guard) {
-        return new AdminOperations(backend.getCluster(), guard)
-                .deleteStream(name)
-                .thenRun(() -> backend.getLayouts().removeLayout(name));
+    private CompletableFuture<DeletableTopicResult> deleteTopic(
+            DeleteTopicState topic, CompletableFuture<Map<Uuid, StreamInfo>> streams, AdminOperations admin) {
+        var result = new DeletableTopicResult().setName(topic.name()).setTopicId(topic.topicId());
+        CompletableFuture<Void> deletion;
+        if (topic.name() == null) {
+            deletion = streams.thenCompose(streamsById -> {
+                StreamInfo stream = streamsById.get(topic.topicId());
+                if (stream == null) {
+                    throw Errors.UNKNOWN_TOPIC_ID.exception("topic id=%s does not exist".formatted(topic.topicId()));
+                }
+                result.setName(stream.name());
+                return admin.deleteStream(stream);
+            });
+        } else if (topic.topicId().equals(Uuid.ZERO_UUID)) {
+            deletion = admin.deleteStream(topic.name());
+        } else {
+            deletion = failedFuture(Errors.INVALID_REQUEST.exception("pass either the name of a topic or its id"));
+        }
+        return convertOutcome(deletion.thenRun(() -> backend.getLayouts().removeLayout(result.name())))
+                .thenApply(error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }
 
     static StreamConfig parseConfig(CreatableTopic topic, int defaultPartitionCount) {
         if (!topic.assignments().isEmpty()) {
-            throw Errors.INVALID_REPLICA_ASSIGNMENT.exception(
-                    "the controller assigns partitions; pass only their number");
+ throw createAssignmentException();
         }
         int partitionCount = topic.numPartitions() == -1 ? defaultPartitionCount : topic.numPartitions();
         if (partitionCount < 1 || partitionCount > Partitions.MAX_COUNT) {

@@ -38,6 +38,17 @@ public record Brokers(ClusterView view, List<NodeInfo> nodes) {
         return chooseBroker(groupId.hashCode());
     }
 
+    /** Gives consecutive indexes to the nodes in turn. A node that is down keeps its turn, so that only its share moves. */
+    public int chooseInTurn(long index) {
+        List<Integer> nodeIds = view.members().stream()
+                .map(Member::node)
+                .filter(node -> node.kafkaPort() > 0)
+                .map(NodeInfo::nodeId)
+                .toList();
+        int nodeId = nodeIds.isEmpty() ? NO_BROKER : nodeIds.get(Math.floorMod(index, nodeIds.size()));
+        return findNode(nodeId) == null ? chooseBroker(index) : nodeId;
+    }
+
     /** Chooses by rendezvous hashing, so that a node that joins or leaves moves only its own share of the keys. */
     public int chooseBroker(long key) {
         long seed = new SplittableRandom(key).nextLong();

@@ -1,5 +1,9 @@
 package io.tierstream.kafka.connection;
 
+import io.tierstream.kafka.admin.RecordDeletions;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -548,6 +552,9 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 new MetadataRequests(getBackend()).findCoordinator(data, clientKind);
             case CreateTopicsRequestData data -> new TopicRequests(getBackend()).createTopics(data, createGuard());
             case DeleteTopicsRequestData data -> new TopicRequests(getBackend()).deleteTopics(data, createGuard());
+            case CreatePartitionsRequestData data -> new TopicRequests(getBackend()).createPartitions(data, createGuard());
+            case DeleteRecordsRequestData data -> new RecordDeletions(getBackend()).deleteRecords(data, createGuard());
+            case DescribeClusterRequestData data -> new MetadataRequests(getBackend()).describeBrokers(data);
             case DescribeConfigsRequestData data -> new ConfigRequests(getBackend()).describeConfigs(data);
             case AlterConfigsRequestData data -> new ConfigRequests(getBackend()).alterConfigs(data, createGuard());
             case IncrementalAlterConfigsRequestData data ->

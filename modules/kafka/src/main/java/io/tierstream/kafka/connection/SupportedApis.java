@@ -9,7 +9,7 @@ import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
-/** The requests and versions that the listener advertises. They need no fetch sessions, and address topics by name. */
+/** The requests and versions that the listener advertises. They need no fetch sessions, and only administration uses topic ids. */
 public final class SupportedApis {
     private static final Map<ApiKeys, ApiVersion> VERSIONS = new EnumMap<>(ApiKeys.class);
 
@@ -19,11 +19,10 @@ public final class SupportedApis {
                 0,
                 8); // librdkafka enables compression only if version 0 is listed. 3 and up are served.
         addApi(ApiKeys.FETCH, 4, 11);
-        addApi(ApiKeys.LIST_OFFSETS, 1, 5);
+        addApi(ApiKeys.LIST_OFFSETS, 1, 7);
         addApi(
                 ApiKeys.METADATA,
-                0,
-                10); // librdkafka lowers a partition count only for a new topic id, from version 10.
+                0, 12); // librdkafka lowers a partition count only for a new topic id, from version 10.
         addApi(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 3, 4);
         addApi(ApiKeys.OFFSET_COMMIT, 2, 7);
         addApi(ApiKeys.OFFSET_FETCH, 1, 5);
@@ -38,8 +37,11 @@ public final class SupportedApis {
         addApi(ApiKeys.SASL_HANDSHAKE, 0, 1); // librdkafka enables SASL only if version 0 is listed. 1 is served.
         addApi(ApiKeys.SASL_AUTHENTICATE, 0, 1);
         addApi(ApiKeys.API_VERSIONS, 0, 3);
-        addApi(ApiKeys.CREATE_TOPICS, 2, 4);
-        addApi(ApiKeys.DELETE_TOPICS, 1, 3);
+        addApi(ApiKeys.CREATE_TOPICS, 2, 7);
+        addApi(ApiKeys.DELETE_TOPICS, 1, 6);
+        addApi(ApiKeys.CREATE_PARTITIONS, 0, 3);
+        addApi(ApiKeys.DELETE_RECORDS, 0, 2);
+        addApi(ApiKeys.DESCRIBE_CLUSTER, 0, 0);
         addApi(ApiKeys.INIT_PRODUCER_ID, 0, 4);
         addApi(ApiKeys.DESCRIBE_CONFIGS, 1, 2);
         addApi(ApiKeys.ALTER_CONFIGS, 0, 2);

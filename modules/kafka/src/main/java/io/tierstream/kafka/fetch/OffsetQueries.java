@@ -1,5 +1,9 @@
 package io.tierstream.kafka.fetch;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.Optional;
+import io.tierstream.protocol.model.Topic.Deletion;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.kafka.backend.Backend;
 import io.tierstream.kafka.backend.KafkaErrors;
@@ -30,9 +34,9 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 
-/** Resolves the partition offsets of one ListOffsets or Fetch request. */
+/** Resolves the partition offsets of one ListOffsets, Fetch or DeleteRecords request. */
 public final class OffsetQueries {
-    private static final long MAX_TIMESTAMP = Long.MAX_VALUE / 1000 - 1000;
+    static final long MAX_TIMESTAMP = Long.MAX_VALUE / 1000 - 1000;
 
     private final Backend backend;
     private final SearchQueue searches;
@@ -93,6 +97,23 @@ public final class OffsetQueries {
                 .thenApply(_ -> response);
     }
 
+    /** Returns the deletion of the records before {@code offset}, or before the end for {@link DeleteRecordsRequest#HIGH_WATERMARK}. */
+    public CompletableFuture<Deletion> planDeletion(Layout layout, int partition, long offset) {
+        PartitionLog log = openLog(layout, partition);
+        return log.findEndOffset().thenCompose(endOffset -> {
+            long startOffset = offset == DeleteRecordsRequest.HIGH_WATERMARK ? endOffset : offset;
+            if (startOffset < 0 || startOffset > endOffset) {
+                throw Errors.OFFSET_OUT_OF_RANGE.exception("offset=%d is outside the range [0, %d]".formatted(offset, endOffset));
+            }
+            var appendTimeMicros = new AtomicLong();
+            return RecordScan.scanRecords(backend, searches, log, startOffset - 1, startOffset, (_, event) -> {
+                        appendTimeMicros.set(event.appendTimeMicros());
+                        return false;
+                    })
+                    .thenApply(_ -> new Deletion(partition, startOffset, appendTimeMicros.get()));
+        });
+    }
+
     /** {@code recentLayout} can be that of a deleted stream. If another stream has its name, {@code query} is repeated with that one. */
     private <T> CompletableFuture<T> runQuery(
             CompletableFuture<Layout> recentLayout, Function<Layout, CompletableFuture<T>> query) {
@@ -121,18 +142,21 @@ public final class OffsetQueries {
 
     private PartitionLog openLog(Layout layout, int partition) {
         TopicPartitions.checkReadable(layout.stream(), partition);
-        return layout.stream().config().isPartitioned()
-                ? new ChainLog(backend, layout, partition, searches, () -> fetchStart(layout.stream()))
+        PartitionLog log = layout.stream().config().isPartitioned() ? new ChainLog(backend, layout, partition, searches, () -> fetchStart(layout.stream()))
                 : new RangeLog(backend, layout, partition, searches);
+        long startOffset = layout.stream().getTopic().getStartOffset(partition + layout.stream().getTopic().findPartition(layout.stream().getTopicKeys().start()));
+        return startOffset == 0 ? log : new TrimmedLog(backend, searches, log, startOffset);
     }
 
-    private static CompletableFuture<Match> findOffset(PartitionLog log, long timestamp) {
-        if (timestamp >= 0) {
-            return log.findRecord(Math.min(timestamp, MAX_TIMESTAMP))
-                    .thenApply(match ->
-                            match.orElse(new Match(ListOffsetsResponse.UNKNOWN_OFFSET, RecordBatch.NO_TIMESTAMP)));
+    private CompletableFuture<Match> findOffset(PartitionLog log, long timestamp) {
+        if (timestamp >= 0 || timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
+            CompletableFuture<Optional<Match>> search = timestamp >= 0
+                    ? log.findRecord(Math.min(timestamp, MAX_TIMESTAMP))
+                    : MaxTimestampSearch.findRecord(backend, searches, log);
+            return search.thenApply(match ->
+                    match.orElse(new Match(ListOffsetsResponse.UNKNOWN_OFFSET, RecordBatch.NO_TIMESTAMP)));
         }
-        if (timestamp != ListOffsetsRequest.LATEST_TIMESTAMP && timestamp != ListOffsetsRequest.EARLIEST_TIMESTAMP) {
+        if (timestamp !=  ListOffsetsRequest.LATEST_TIMESTAMP && timestamp != ListOffsetsRequest.EARLIEST_TIMESTAMP) {
             throw Errors.UNSUPPORTED_VERSION.exception("timestamp=%d is not supported".formatted(timestamp));
         }
         return (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP ? log.findEndOffset() : log.findStartOffset())

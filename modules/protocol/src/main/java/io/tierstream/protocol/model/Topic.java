@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param numberings at least one, in ascending order of both components. The first is from {@link Long#MIN_VALUE}.
  * @param settings those that only Kafka clients set and read, sorted by name
  * @param prefixTopics in the order of their creation
+ * @param deletions sorted by partition, with at most one for each
  */
 public record Topic(
-        List<Bytes> boundaries, List<Numbering> numberings, List<Setting> settings, List<PrefixTopic> prefixTopics) {
+        List<Bytes> boundaries, List<Numbering> numberings, List<Setting> settings, List<PrefixTopic> prefixTopics, List<Deletion> deletions) {
     public static final int MAX_PARTITION_COUNT = 1024;
 
     /** Every container of the stream stores the boundaries in each checkpoint. */
@@ -32,7 +33,7 @@ public record Topic(
 
     /** That of a stream from before format version 4, whose earlier segments have no {@link TopicCounts}. */
     public static final Topic LEGACY =
-            new Topic(List.of(), List.of(new Numbering(ORIGIN_INTERVAL, Long.MIN_VALUE)), List.of(), List.of());
+            new Topic(List.of(), List.of(new Numbering(ORIGIN_INTERVAL, Long.MIN_VALUE)), List.of(), List.of(), List.of());
 
     /**
      * The offsets of the events from an append time until that of the next numbering. A change that would give an offset to another
@@ -45,9 +46,16 @@ public record Topic(
     /** In a change, a null {@code value} removes the setting. */
     public record Setting(String name, @Nullable String value) {}
 
+    /**
+     * Kafka clients no longer read the records of {@code partition} before {@code startOffset}.
+     *
+     * @param minAppendTimeMicros no record from that offset on has an earlier append time
+     */
+    public record Deletion(int partition, long startOffset, long minAppendTimeMicros) {}
+
     /** Returns the topic of a new stream, whose offsets start at 0. */
     public static Topic create(List<Bytes> boundaries) {
-        return new Topic(boundaries, List.of(new Numbering(0, Long.MIN_VALUE)), List.of(), List.of());
+        return new Topic(boundaries, List.of(new Numbering(0, Long.MIN_VALUE)), List.of(), List.of(), List.of());
     }
 
     public int getPartitionCount() {
@@ -120,7 +128,7 @@ public record Topic(
                     ErrorCode.INVALID_ARGUMENT,
                     "the partitions of a topic can be changed at most %d times".formatted(ORIGINS_PER_GENERATION - 1));
         }
-        return new Topic(newBoundaries, List.of(new Numbering(originOffset, Long.MIN_VALUE)), settings, prefixTopics);
+        return new Topic(newBoundaries, List.of(new Numbering(originOffset, Long.MIN_VALUE)), settings, prefixTopics, List.of());
     }
 
     /**
@@ -145,8 +153,7 @@ public record Topic(
                 boundaries,
                 Stream.concat(earlier, Stream.of(new Numbering(originOffset, fromMicros)))
                         .toList(),
-                settings,
-                prefixTopics);
+                settings, prefixTopics, deletions);
     }
 
     /** Drops the numberings before that of {@code minOriginOffset}, and those that end by {@code expiryMicros}. */
@@ -154,7 +161,7 @@ public record Topic(
         List<Numbering> kept = new ArrayList<>(numberings);
         kept.removeIf(numbering -> numbering.originOffset < minOriginOffset || getEndMicros(numbering) <= expiryMicros);
         kept.set(0, new Numbering(kept.get(0).originOffset, Long.MIN_VALUE));
-        return new Topic(boundaries, kept, settings, prefixTopics);
+        return new Topic(boundaries, kept, settings, prefixTopics, deletions);
     }
 
     public Topic withSettings(List<Setting> changes) {
@@ -166,11 +173,34 @@ public record Topic(
                 numberings,
                 settingsByName.values().stream()
                         .filter(setting -> setting.value != null)
-                        .toList(),
-                prefixTopics);
+                        .toList(), prefixTopics, deletions);
     }
 
-    public @Nullable PrefixTopic findPrefixTopic(String name) {
+        /** Returns the first offset of {@code partition} that has not been deleted, although it may have expired. */
+    public long getStartOffset(int partition) {
+        return deletions.stream()
+                .filter(deletion -> deletion.partition == partition)
+                .mapToLong(Deletion::startOffset)
+                .findFirst()
+                .orElse(0);
+    }
+
+    /** A start offset never moves back. */
+    public Topic withDeletions(List<Deletion> added) {
+        Map<Integer, Deletion> deletionsByPartition = new TreeMap<>();
+        Stream.concat(deletions.stream(), added.stream())
+                .forEach(deletion -> deletionsByPartition.merge(
+                        deletion.partition,
+                        deletion,
+                        (left, right) -> new Deletion(
+                                left.partition,
+                                Math.max(left.startOffset, right.startOffset),
+                                Math.max(left.minAppendTimeMicros, right.minAppendTimeMicros))));
+        Limits.checkRange("the count of partitions with deleted records", deletionsByPartition.size(), 0, MAX_PARTITION_COUNT);
+        return new Topic(boundaries, numberings, settings, prefixTopics, List.copyOf(deletionsByPartition.values()));
+}
+
+ public @Nullable PrefixTopic findPrefixTopic(String name) {
         return prefixTopics.stream()
                 .filter(known -> known.name().equals(name))
                 .findFirst()
@@ -186,7 +216,7 @@ public record Topic(
                     boundaries,
                     numberings,
                     settings,
-                    Stream.concat(prefixTopics.stream(), Stream.of(added)).toList());
+                    Stream.concat(prefixTopics.stream(), Stream.of(added)).toList(), deletions);
         } else if (!known.equals(added)) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,

@@ -10,11 +10,11 @@ import java.util.stream.LongStream;
  * those of its split keys, or if it has none, 12 with hashed routing and one with ordered routing.
  *
  * @param boundaryKeys the keys at which the partitions of an ordered stream start, other than the first
- * @param partitionCount the number of equal partitions of a hashed stream, or 0
+ * @param partitionCount the number of equal partitions of a hashed stream, or 0. An update divides the segments of an ordered one so.
  * @param prefixTopics added to those that an ordered stream has
  */
 public record TopicOptions(
-        List<Bytes> boundaryKeys, int partitionCount, List<Topic.Setting> settings, List<PrefixTopic> prefixTopics) {
+        List<Bytes> boundaryKeys, int partitionCount, List<Topic.Setting> settings, List<PrefixTopic> prefixTopics, List<Topic.Deletion> deletions) {
     public static final TopicOptions DEFAULT = new TopicOptions(List.of(), 0, List.of());
 
     private static final int DEFAULT_HASHED_PARTITION_COUNT = 12;
@@ -22,7 +22,7 @@ public record TopicOptions(
     private static final int MAX_SETTING_LENGTH = 256;
 
     public TopicOptions(List<Bytes> boundaryKeys, int partitionCount, List<Topic.Setting> settings) {
-        this(boundaryKeys, partitionCount, settings, List.of());
+        this(boundaryKeys, partitionCount, settings, List.of(), List.of());
     }
 
     public static TopicOptions ofBoundaries(List<Bytes> boundaryKeys) {
@@ -34,7 +34,7 @@ public record TopicOptions(
     }
 
     public TopicOptions withPrefixTopics(List<PrefixTopic> topics) {
-        return new TopicOptions(boundaryKeys, partitionCount, settings, List.copyOf(topics));
+        return new TopicOptions(boundaryKeys, partitionCount, settings, List.copyOf(topics), deletions);
     }
 
     public boolean hasPartitions() {
@@ -56,8 +56,28 @@ public record TopicOptions(
 
     /** Returns the topic of an existing stream after this change. */
     public Topic changeTopic(Routing routing, Topic topic) {
-        return applySettings(
-                addPrefixTopics(routing, hasPartitions() ? topic.withBoundaries(computeBoundaries(routing)) : topic));
+        Topic changed = applySettings(addPrefixTopics(routing, hasPartitions() ? topic.withBoundaries(computeBoundaries(routing)) : topic));
+        for (Topic.Deletion deletion : deletions) {
+            if (routing != Routing.PARTITIONED && changed.findNumberingOf(deletion.startOffset()) == null) {
+                throw createError("offset=%d precedes a change of the topic's partitions".formatted(deletion.startOffset()));
+            }
+        }
+        return changed.withDeletions(deletions);
+    }
+
+    /** Replaces the partition count of an ordered stream by boundaries that give each partition as many of {@code segments}. */
+    public TopicOptions divideSegments(Routing routing, List<SegmentInfo> segments) {
+        if (routing != Routing.ORDERED || partitionCount <= 1 || !boundaryKeys.isEmpty()) {
+            return this;
+        }
+        if (partitionCount > segments.size()) {
+            throw createError(("topic partitions=%d exceeds the %d segments of the ordered stream; name the topic boundaries, or wait"
+                            + " until its load has split it").formatted(partitionCount, segments.size()));
+        }
+        List<Bytes> starts = LongStream.range(1, partitionCount)
+                .mapToObj(index -> segments.get((int) (index * segments.size() / partitionCount)).range().start())
+                .toList();
+        return new TopicOptions(starts, 0, settings, prefixTopics, deletions);
     }
 
     /** Returns the ascending routing bytes at which the partitions start, or throws {@code INVALID_ARGUMENT}. */

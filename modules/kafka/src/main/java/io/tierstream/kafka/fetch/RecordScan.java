@@ -1,0 +1,89 @@
+package io.tierstream.kafka.fetch;
+
+import io.tierstream.kafka.backend.Backend;
+import java.util.concurrent.CompletableFuture;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.client.Event;
+import io.tierstream.client.topic.EventLeases;
+import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.client.topic.PartitionListener;
+import io.tierstream.client.topic.SegmentFeed;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.Timer;
+/** Reads consecutive records of a {@link PartitionLog} for one request. Confined to its event loop. */
+final class RecordScan implements PartitionListener {
+    private final long endOffset;
+    private final Visitor visitor;
+    private final EventLeases leases = new EventLeases();
+    private final CompletableFuture<Void> result = new CompletableFuture<>();
+    private boolean stopped;
+    private int eventCount;
+
+    interface Visitor {
+        /** Returns whether the scan continues. */
+        boolean visitRecord(long offset, Event event);
+    }
+
+    private RecordScan(long endOffset, Visitor visitor) {
+        this.endOffset = endOffset;
+        this.visitor = visitor;
+    }
+
+    /** Visits the records in [{@code startOffset}, {@code endOffset}), or none if the first has expired. */
+    static CompletableFuture<Void> scanRecords(
+            Backend backend, SearchQueue searches, PartitionLog log, long startOffset, long endOffset, Visitor visitor) {
+        if (startOffset >= endOffset) {
+            return CompletableFuture.allOf();
+        }
+        return log.locateOffset(startOffset, true)
+                .thenCompose(found -> found.isEmpty()
+                        ? CompletableFuture.allOf()
+                        : searches.submitSearch(() -> new RecordScan(endOffset, visitor).runScan(backend, found.get(), searches.getRemainingNanos())));
+    }
+
+    private CompletableFuture<Void> runScan(Backend backend, PartitionLog.Location location, long timeoutNanos) {
+        EventLoop loop = backend.getCluster().getLoop();
+        var feed = new SegmentFeed(backend.getCluster(), _ -> backend.getLoop().openReadShare(), _ -> {});
+        PartitionLog.Reader reader = location.readerFactory().apply(feed, this);
+        Timer timer = loop.schedule(timeoutNanos, () -> result.completeExceptionally(new TierstreamException(
+                ErrorCode.TIMEOUT,
+                "the records before offset=%d were not read within %s".formatted(endOffset, Backend.REQUEST_TIMEOUT))));
+        return result.whenCompleteAsync(
+                (_, _) -> {
+                    timer.cancel();
+                    reader.close();
+                    feed.closeIdleReaders();
+                },
+                loop);
+    }
+
+    @Override
+    public EventLeases getLeases() {
+        return leases;
+    }
+
+    @Override
+    public void onEvent(long offset, Event event) {
+        eventCount++;
+        stopped = stopped || offset >= endOffset || !visitor.visitRecord(offset, event);
+    }
+
+    @Override
+    public void onProgress(long nextOffset) {
+        leases.releaseEvents(eventCount);
+        eventCount = 0;
+        if (stopped || nextOffset >= endOffset) {
+            result.complete(null);
+        }
+    }
+
+    @Override
+    public boolean hasBacklog() {
+        return false;
+    }
+
+    @Override
+    public void onFailure(TierstreamException error, boolean attributed) {
+        result.completeExceptionally(error);
+    }
+}

@@ -1,0 +1,47 @@
+package io.tierstream.kafka.fetch;
+
+import java.util.ArrayList;
+import io.tierstream.kafka.backend.Backend;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import io.tierstream.kafka.fetch.PartitionLog.Location;
+import io.tierstream.kafka.fetch.PartitionLog.Match;
+import java.util.Optional;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+/** A {@link PartitionLog} without the records before {@code startOffset}, which DeleteRecords has removed. */
+record TrimmedLog(Backend backend, SearchQueue searches, PartitionLog log, long startOffset) implements PartitionLog {
+    @Override
+    public CompletableFuture<Long> findStartOffset() {
+        return log.findStartOffset().thenApply(offset -> Math.max(offset, startOffset));
+    }
+
+    @Override
+    public CompletableFuture<Long> findEndOffset() {
+        return log.findEndOffset();
+    }
+
+    @Override
+    public CompletableFuture<Optional<Match>> findRecord(long timestamp) {
+        return log.findRecord(timestamp)
+                .thenCompose(match -> match.isPresent() && match.get().offset() < startOffset
+                        ? findEndOffset().thenCompose(endOffset -> scanForRecord(timestamp, endOffset))
+                        : completedFuture(match));
+    }
+
+    @Override
+    public CompletableFuture<Optional<Location>> locateOffset(long offset, boolean checkStart) {
+        return offset < startOffset ? completedFuture(Optional.empty()) : log.locateOffset(offset, checkStart);
+    }
+
+    private CompletableFuture<Optional<Match>> scanForRecord(long timestamp, long endOffset) {
+        List<Match> matches = new ArrayList<>(1);
+        return RecordScan.scanRecords(backend, searches, log, startOffset, endOffset, (offset, event) -> {
+                    if (FetchedBatch.getTimestamp(event) >= timestamp) {
+                        matches.add(new Match(offset, FetchedBatch.getTimestamp(event)));
+                    }
+                    return matches.isEmpty();
+                })
+                .thenApply(_ -> matches.stream().findFirst());
+    }
+}
