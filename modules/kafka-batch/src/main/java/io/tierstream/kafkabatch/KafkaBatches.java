@@ -140,7 +140,8 @@ public final class KafkaBatches {
             SnappyLengths.checkPayload(bytes.slice().position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD));
         }
         // A Kafka record can be slightly longer than its event.
-        return batch.streamingIterator(BUFFERS.get(), Math.min(2 * maxBytes, Limits.MAX_APPEND_REQUEST_BYTES));
+        int maxRecordBytes = Math.min(2 * maxBytes, Limits.MAX_APPEND_REQUEST_BYTES);
+        return batch.isCompressed() ? new CompressedRecords(batch, BUFFERS.get(), maxRecordBytes) : batch.streamingIterator(BUFFERS.get(), maxRecordBytes);
     }
 
     /** Kafka's decoder replaces bytes that are not UTF-8 with U+FFFD, which changes the length of the record. */

@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import io.tierstream.kafka.backend.Backend;
 import java.util.concurrent.CompletableFuture;
 import java.util.List;
-import io.tierstream.kafka.fetch.PartitionLog.Location;
-import io.tierstream.kafka.fetch.PartitionLog.Match;
 import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 

@@ -140,20 +140,20 @@ final class KeyedSession implements ProducerSession {
             long pipelineId,
             BooleanSupplier abandoned) {
         long reservedEnd = progress.getReservedEndSequence();
-        if (batch.producerEpoch() < ProducerProgress.getEpoch(reservedEnd)) {
+        if (batch.getProducerEpoch() < ProducerProgress.getEpoch(reservedEnd)) {
             return refuseAfterSave(Errors.INVALID_PRODUCER_EPOCH.exception(
-                    "producerEpoch=%d is not the latest".formatted(batch.producerEpoch())));
+                    "producerEpoch=%d is not the latest".formatted(batch.getProducerEpoch())));
         }
-        long epochStart = ProducerProgress.getFirstSequence(batch.producerEpoch());
+        long epochStart = ProducerProgress.getFirstSequence(batch.getProducerEpoch());
         long freeSequence = Math.max(reservedEnd, epochStart);
-        long expectedSequence = progress.getExpectedSequence(batch.producerEpoch());
+        long expectedSequence = progress.getExpectedSequence(batch.getProducerEpoch());
         long firstSequence =
-                epochStart + PartitionBatch.unwrapSequence(batch.firstSequence(), expectedSequence - epochStart);
-        var digest = new BatchDigest(batch.eventCount(), batch.computeChecksum());
+                epochStart + PartitionBatch.unwrapSequence(batch.getFirstSequence(), expectedSequence - epochStart);
+        var digest = new BatchDigest(batch.getEventCount(), batch.computeChecksum());
         if (firstSequence < freeSequence) {
             return tryRepeatBatch(batch, firstSequence, digest, permanentGap, abandoned);
         }
-        if (!progress.hasEpochEnded(batch.producerEpoch())) {
+        if (!progress.hasEpochEnded(batch.getProducerEpoch())) {
             if (matchInheritedEvents(batch, firstSequence) == Match.CONFLICT) {
                 return refuseAfterSave(createReuseException(batch));
             }
@@ -167,7 +167,7 @@ final class KeyedSession implements ProducerSession {
         if (!permanentGap || !isIdle() || isRecovering() || mayHaveBeenSent(firstSequence)) {
             return null;
         }
-        progress.endEpoch(batch.producerEpoch());
+        progress.endEpoch(batch.getProducerEpoch());
         lastDispatch = CompletableFuture.allOf(lastDispatch, lease.releaseLease(), lease.saveProgress());
         return refuseAfterSave(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.exception(describeGap(batch)));
     }
@@ -179,17 +179,17 @@ final class KeyedSession implements ProducerSession {
             BatchDigest digest,
             boolean permanentGap,
             BooleanSupplier abandoned) {
-        if (progress.isStoredUnverified(firstSequence, batch.eventCount())) {
+        if (progress.isStoredUnverified(firstSequence, batch.getEventCount())) {
             return failedFuture(new UnverifiedRetryException(PartitionResult.UNKNOWN_OFFSET));
         }
-        long epochStart = ProducerProgress.getFirstSequence(batch.producerEpoch());
+        long epochStart = ProducerProgress.getFirstSequence(batch.getProducerEpoch());
         if (firstSequence >= epochStart && firstSequence < progress.getSkippedEndSequence()) {
             return null;
         }
         if (!progress.isReserved(firstSequence, digest)) {
             return firstSequence >= epochStart
-                            && firstSequence + batch.eventCount() <= nextSequence
-                            && !progress.overlapsReservation(firstSequence, batch.eventCount())
+                            && firstSequence + batch.getEventCount() <= nextSequence
+                            && !progress.overlapsReservation(firstSequence, batch.getEventCount())
                     ? acknowledgeBatch(batch, lastResult.thenCompose(_ -> verifyStoredBatch(batch, firstSequence)))
                     : refuseAfterSave(createReuseException(batch));
         }
@@ -234,16 +234,16 @@ final class KeyedSession implements ProducerSession {
 
     /** Compares a batch with the stored events, since no digest of it is known. */
     private CompletableFuture<Void> verifyStoredBatch(ProducedBatch batch, long firstSequence) {
-        var events = new StoredEvents(cluster, progress, firstSequence, firstSequence + batch.eventCount());
+        var events = new StoredEvents(cluster, progress, firstSequence, firstSequence + batch.getEventCount());
         BooleanSupplier decided =
-                () -> events.isFinished() || events.containsRange(firstSequence, firstSequence + batch.eventCount());
+                () -> events.isFinished() || events.containsRange(firstSequence, firstSequence + batch.getEventCount());
         return events.awaitCondition(decided, Backend.REQUEST_TIMEOUT).thenAccept(known -> {
             events.close();
             if (!known) {
                 throw new TierstreamException(
                         ErrorCode.TIMEOUT,
                         "the lookup of sequence=%d of producerId=%d has not finished"
-                                .formatted(batch.firstSequence(), batch.producerId()));
+                                .formatted(batch.getFirstSequence(), batch.getProducerId()));
             }
             if (events.matchBatch(batch, firstSequence) != Match.STORED) {
                 throw createReuseException(batch);
@@ -253,21 +253,21 @@ final class KeyedSession implements ProducerSession {
 
     static String describeGap(ProducedBatch batch) {
         return "sequence=%d of producerId=%d does not follow its stored records"
-                .formatted(batch.firstSequence(), batch.producerId());
+                .formatted(batch.getFirstSequence(), batch.getProducerId());
     }
 
     static TierstreamException createAbandonedException(ProducedBatch batch) {
         return new TierstreamException(
                 ErrorCode.CLOSED,
                 "producerId=%d has closed the connection of sequence=%d"
-                        .formatted(batch.producerId(), batch.firstSequence()));
+                        .formatted(batch.getProducerId(), batch.getFirstSequence()));
     }
 
     private static TierstreamException createReuseException(ProducedBatch batch) {
         return new TierstreamException(
                 ErrorCode.SEQUENCE_REUSED,
                 "producerId=%d has already used sequence=%d for other records"
-                        .formatted(batch.producerId(), batch.firstSequence()));
+                        .formatted(batch.getProducerId(), batch.getFirstSequence()));
     }
 
     /**
@@ -275,12 +275,12 @@ final class KeyedSession implements ProducerSession {
      * {@code DUPLICATE_SEQUENCE_NUMBER} acknowledges only {@code batch}.
      */
     private CompletableFuture<Void> acknowledgeBatch(ProducedBatch batch, CompletableFuture<Void> stored) {
-        if (progress.getSkippedEndSequence() <= ProducerProgress.getFirstSequence(batch.producerEpoch())) {
+        if (progress.getSkippedEndSequence() <= ProducerProgress.getFirstSequence(batch.getProducerEpoch())) {
             return stored;
         }
         return stored.thenCompose(_ -> failedFuture(Errors.DUPLICATE_SEQUENCE_NUMBER.exception(
                 "sequence=%d of producerId=%d is stored, but an earlier batch of its epoch may not be"
-                        .formatted(batch.firstSequence(), batch.producerId()))));
+                        .formatted(batch.getFirstSequence(), batch.getProducerId()))));
     }
 
     /** A refusal is final only if the progress that it follows from is durable. */
@@ -290,16 +290,16 @@ final class KeyedSession implements ProducerSession {
 
     /** The producer may renumber the records of an abandoned batch, so that one ends the session before they are sent. */
     private CompletableFuture<Void> storeBatch(ProducedBatch batch, long firstSequence, BooleanSupplier abandoned) {
-        if (batch.firstSequence() == 0) {
+        if (batch.getFirstSequence() == 0) {
             // A stalled segment must not collect epochs, and no other node may start a batch of an earlier one.
             lastDispatch = CompletableFuture.allOf(
-                    lastDispatch, lastResult, batch.producerEpoch() > 0 ? lease.awaitEarlierLeases() : lastResult);
+                    lastDispatch, lastResult, batch.getProducerEpoch() > 0 ? lease.awaitEarlierLeases() : lastResult);
         }
-        long endSequence = firstSequence + batch.eventCount();
+        long endSequence = firstSequence + batch.getEventCount();
         boolean stored = matchInheritedEvents(batch, firstSequence) == Match.STORED;
         nextSequence = endSequence;
         CompletableFuture<CompletableFuture<Void>> dispatch = CompletableFuture.allOf(
-                        lastDispatch, lease.coverBatch(endSequence, batch.eventCount()))
+                        lastDispatch, lease.coverBatch(endSequence, batch.getEventCount()))
                 .thenApply(_ -> {
                     if (failed || abandoned.getAsBoolean()) {
                         failed = true;
@@ -355,7 +355,7 @@ final class KeyedSession implements ProducerSession {
                 writer.disableContentSearch(); // A producer need not have the read right.
             }
         }
-        var callback = new BatchCallback(batch.eventCount());
+        var callback = new BatchCallback(batch.getEventCount());
         batch.appendEvents(writer, firstSequence, callback);
         return callback.result;
     }

@@ -88,7 +88,7 @@ final class KeyedWindow implements ProducerSession {
     private record PendingBatch(
             ProducedBatch source, BooleanSupplier abandoned, long arrivalNanos, CompletableFuture<Void> result) {
         int getLength() {
-            return source.records().getLength();
+            return source.getByteCount();
         }
     }
 
@@ -266,7 +266,7 @@ final class KeyedWindow implements ProducerSession {
         }
         var callback = new BatchCallback(queue, batch, sender);
         long startSequence = sender.nextSequence;
-        sender.nextSequence += batch.source.eventCount();
+        sender.nextSequence += batch.source.getEventCount();
         batch.source.appendEvents(sender.writer, startSequence, callback);
     }
 
@@ -281,7 +281,7 @@ final class KeyedWindow implements ProducerSession {
             this.queue = queue;
             this.batch = batch;
             this.sender = sender;
-            this.remainingCount = batch.source.eventCount();
+            this.remainingCount = batch.source.getEventCount();
         }
 
         @Override

@@ -191,15 +191,16 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
                     MemoryRecords input =
                             partition.records() instanceof MemoryRecords records ? records : MemoryRecords.EMPTY;
                     ProducedBatch batch = decodeBatch(input, decodedBytes);
-                    backend.getLoop().recordProducedEvents(batch.eventCount());
+                    backend.getLoop().recordProducedEvents(batch.getEventCount());
                     Bytes original = layout.join().stream().config().isPartitioned()
-                            ? KafkaBatches.copyForJournal(input, batch.records().getLength())
+                            ? KafkaBatches.copyForJournal(input, batch.getByteCount())
                             : null;
-                    decodedBytes += batch.records().getLength()
+                    decodedBytes += batch.getByteCount()
                             + (original == null ? 0 : original.getLength())
                             + BATCH_OVERHEAD_BYTES;
-                    results.add(appendBatch(layout.join(), partition.index(), batch, original, abandoned, acknowledged)
-                            .handle((offset, error) -> error == null
+                    CompletableFuture<Long> appended;
+ try { appended = appendBatch(layout.join(), partition.index(), batch, original, abandoned, acknowledged); } finally { batch.releaseScratch(); }
+                    results.add(appended.handle((offset, error) -> error == null
                                     ? result.setBaseOffset(offset)
                                     : setAppendError(result, topic.name(), error)));
                 } catch (RuntimeException exception) {
@@ -275,7 +276,7 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
         if (!batch.isIdempotent()) {
             return writeBatch(layout, partition, batch, original, false, abandoned, expirable);
         }
-        var producer = new ProducerKey(layout.stream().streamId(), batch.producerId(), partition);
+        var producer = new ProducerKey(layout.stream().streamId(), batch.getProducerId(), partition);
         var topicPartition = new TopicPartition(layout.stream().name(), partition);
         SequenceGaps gaps = ProducerPool.of(backend).getSequenceGaps();
         int refusalCount = gaps.recordArrival(topicPartition, producer, batch);
@@ -309,7 +310,7 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
         if (!layout.stream().config().isPartitioned()) {
             long streamId = layout.stream().streamId();
             ProducerKey key = batch.isIdempotent()
-                    ? new ProducerKey(streamId, batch.producerId(), partition)
+                    ? new ProducerKey(streamId, batch.getProducerId(), partition)
                     : ProducerKey.createUnsequenced(streamId, expirable);
             return ProducerPool.of(backend)
                     .getKeyedProducer(layout.stream(), key)
@@ -319,16 +320,16 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
         PartitionWriter writer = ProducerPool.of(backend).getPartitionWriter(layout, partition);
         if (!batch.isIdempotent()) {
             return writer.appendUnsequenced(
-                    batch.eventCount(),
-                    batch.records(),
+                    batch.getEventCount(),
+                    batch.getRecords(),
                     original,
                     expirable ? pipeline.getExpiredCondition() : abandoned,
                     expirable);
         }
         var session =
-                new WriterSession(PartitionMessage.WRITER_ID_PREFIX + batch.producerId(), batch.producerEpoch(), false);
+                new WriterSession(PartitionMessage.WRITER_ID_PREFIX + batch.getProducerId(), batch.getProducerEpoch(), false);
         return writer.append(
-                session, batch.firstSequence(), permanentGap, pipeline.getId(), batch.records(), original, abandoned);
+                session, batch.getFirstSequence(), permanentGap, pipeline.getId(), batch.getRecords(), original, abandoned);
     }
 
     private PartitionProduceResponse setAppendError(PartitionProduceResponse result, String topic, Throwable error) {

@@ -37,7 +37,7 @@ public final class SequenceGaps {
     private record Refusal(short producerEpoch, int firstSequence, int count, long timeNanos) {
         /** Compares modulo 2^31, where sequences wrap. */
         int compareSequence(ProducedBatch batch) {
-            return (firstSequence - batch.firstSequence()) << 1;
+            return (firstSequence - batch.getFirstSequence()) << 1;
         }
     }
 
@@ -51,7 +51,7 @@ public final class SequenceGaps {
         removeRefusals(
                 partition,
                 producer,
-                refusal -> refusal.producerEpoch != batch.producerEpoch() || refusal.compareSequence(batch) > 0);
+                refusal -> refusal.producerEpoch != batch.getProducerEpoch() || refusal.compareSequence(batch) > 0);
         Deque<Refusal> refusals = findRefusals(partition, producer);
         return refusals == null
                 ? 0
@@ -73,7 +73,7 @@ public final class SequenceGaps {
         Deque<Refusal> refusals = producersByPartition
                 .computeIfAbsent(partition, _ -> new HashMap<>())
                 .computeIfAbsent(producer, _ -> new ArrayDeque<>(REFUSALS_BEFORE_PERMANENT));
-        refusals.add(new Refusal(batch.producerEpoch(), batch.firstSequence(), earlierCount + 1, loop.getNanos()));
+        refusals.add(new Refusal(batch.getProducerEpoch(), batch.getFirstSequence(), earlierCount + 1, loop.getNanos()));
         if (refusals.size() > MAX_REFUSALS_PER_PRODUCER) {
             refusals.remove();
         }
@@ -84,7 +84,7 @@ public final class SequenceGaps {
         removeRefusals(
                 partition,
                 producer,
-                refusal -> refusal.producerEpoch == batch.producerEpoch() && refusal.compareSequence(batch) <= 0);
+                refusal -> refusal.producerEpoch == batch.getProducerEpoch() && refusal.compareSequence(batch) <= 0);
     }
 
     /** Restarts the counts after a batch for {@code partition} has failed before its producer was known. */

@@ -85,7 +85,7 @@ final class StoredEvents {
                 return Match.CONFLICT;
             }
         }
-        return containsRange(firstSequence, firstSequence + batch.eventCount()) ? Match.STORED : Match.INCOMPLETE;
+        return containsRange(firstSequence, firstSequence + batch.getEventCount()) ? Match.STORED : Match.INCOMPLETE;
     }
 
     /** Returns a future with the value of {@code condition}, once that is true or {@code timeout} has passed. One may be pending. */

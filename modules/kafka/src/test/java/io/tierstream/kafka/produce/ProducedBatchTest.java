@@ -47,9 +47,7 @@ class ProducedBatchTest {
                             .map(header -> new Header(header.key(), header.value()))
                             .toList()));
         }
-        assertThat(decodeBatch(encodeBatch(codec, records)))
-                .isEqualTo(
-                        new ProducedBatch(7, (short) 1, 3, records.length, Bytes.wrap(ByteBufUtil.getBytes(expected))));
+        assertThat(decodeBatch(encodeBatch(codec, records))).extracting(ProducedBatch::getProducerId, ProducedBatch::getProducerEpoch, ProducedBatch::getFirstSequence, ProducedBatch::getEventCount, ProducedBatch::getRecords).containsExactly((long) 7, (short) 1, 3, records.length, Bytes.wrap(ByteBufUtil.getBytes(expected)));
     }
 
     @Property(tries = 200, seed = "2")
@@ -74,8 +72,8 @@ class ProducedBatchTest {
         long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
         try {
             ProducedBatch decoded = decodeBatch(batch);
-            ByteBuf records = Unpooled.wrappedBuffer(decoded.records().getArray());
-            for (int index = 0; index < decoded.eventCount(); index++) {
+            ByteBuf records = Unpooled.wrappedBuffer(decoded.getRecords().getArray());
+            for (int index = 0; index < decoded.getEventCount(); index++) {
                 records.skipBytes(EventRecord.validate(records, records.readerIndex(), records.writerIndex()));
             }
             assertThat(records.isReadable()).isFalse();
@@ -89,7 +87,7 @@ class ProducedBatchTest {
     @Property
     void refusesABatchBeyondTheLimitAfterDecompression(@ForAll CompressionType codec) {
         var record = new SimpleRecord(new byte[Limits.MAX_APPEND_REQUEST_BYTES / 2]);
-        assertThat(decodeBatch(encodeBatch(codec, record)).eventCount()).isOne();
+        assertThat(decodeBatch(encodeBatch(codec, record)).getEventCount()).isOne();
         assertThatThrownBy(() -> decodeBatch(encodeBatch(codec, record, record)))
                 .isInstanceOf(RecordTooLargeException.class)
                 .hasMessageContaining(String.valueOf(Limits.MAX_APPEND_REQUEST_BYTES));

@@ -25,6 +25,10 @@ public record TopicOptions(
         this(boundaryKeys, partitionCount, settings, List.of(), List.of());
     }
 
+    public TopicOptions(List<Bytes> boundaryKeys, int partitionCount, List<Topic.Setting> settings, List<PrefixTopic> prefixTopics) {
+        this(boundaryKeys, partitionCount, settings, prefixTopics, List.of());
+    }
+
     public static TopicOptions ofBoundaries(List<Bytes> boundaryKeys) {
         return new TopicOptions(List.copyOf(boundaryKeys), 0, List.of());
     }
