@@ -37,6 +37,9 @@ A session that finds an unreleased lease asks all containers for the producer's 
 Exactly-once does not depend on the clock or on a complete lookup. The old session acknowledges only what is stored, segments verify resends by their fingerprints, and
 a lookup that misses events causes only a timeout or the code above. The 2 s only keep a node from storing a batch of an epoch that another has already replaced.
 
+A session that has lost the table cannot release its lease, so it reports in a second table how much of it it has used. A permanent gap waits up to 3 s for those reports.
+The first version lacked them, and `KafkaDifferentialIT` failed: after any change of node, a gap was stored where Kafka refuses it.
+
 A session's epoch is the version of its first update, so it needs no controller.
 
 ## Costs

@@ -51,11 +51,11 @@ class ProducerLeaseTest {
     @Test
     void releasesTheLeaseOfAnIdleProducer() {
         produceBatch(0, 0);
-        assertThat(fetchTable().entries()).extracting(TableEntry::key).contains("leased");
+        assertThat(fetchTable().entries()).anyMatch(entry -> entry.key().startsWith("leased/"));
 
         listeners.world.runFor(Duration.ofSeconds(3));
 
-        assertThat(fetchTable().entries()).extracting(TableEntry::key).doesNotContain("leased");
+        assertThat(fetchTable().entries()).noneMatch(entry -> entry.key().startsWith("leased/"));
     }
 
     @ParameterizedTest
@@ -120,6 +120,16 @@ class ProducerLeaseTest {
         assertThat(listeners.readValues())
                 .doesNotHaveDuplicates()
                 .containsAll(createValues(2 * BATCH_SIZE, BATCH_SIZE));
+    }
+
+    /** Neither earlier listener can release its lease in the table, which a later one has updated. */
+    @Test
+    void endsTheEpochAtAGapWithinTheLeasesOfRunningListeners() {
+        IntStream.range(0, 3).forEach(index -> produceBatch(index, index));
+
+        assertThat(retryBatch(2, 4)).containsExactly(REQUEST_TIMED_OUT, REQUEST_TIMED_OUT, OUT_OF_ORDER_SEQUENCE_NUMBER);
+
+        assertThat(listeners.readValues()).containsExactlyInAnyOrderElementsOf(createValues(0, 3 * BATCH_SIZE));
     }
 
     @Test

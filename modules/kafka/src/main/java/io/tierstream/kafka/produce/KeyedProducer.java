@@ -1,5 +1,6 @@
 package io.tierstream.kafka.produce;
 
+import io.tierstream.client.cluster.ClusterClient;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tierstream.client.WriterOptions;
@@ -139,8 +140,7 @@ public final class KeyedProducer {
                 waiting.dispatch.completeExceptionally(KeyedSession.createAbandonedException(waiting.batch));
                 continue;
             }
-            CompletableFuture<Void> result = opened.tryAppend(
-                    waiting.batch, waiting.permanentGap, waiting.pipeline, waiting.pipelineId, waiting.abandoned);
+            CompletableFuture<Void> result = opened.tryAppend(waiting.batch, waiting.permanentGap, waiting.pipeline, waiting.pipelineId, waiting.abandoned);
             waiting.dispatch.complete(result == null ? refuseBatch(waiting.batch) : result);
         }
     }
@@ -170,14 +170,13 @@ public final class KeyedProducer {
                             factory.createAnonymousWriter(layout, options),
                             key.isExpirable()));
         }
-        return sessionClosed
-                .thenCompose(_ -> fetchLayout())
-                .thenCompose(layout -> ProducerProgress.fetchProgress(backend.getCluster(), key)
-                        .thenCompose(progress -> new KeyedSession(
-                                        backend.getCluster(),
-                                        progress,
-                                        writerSession -> factory.createWriter(layout, writerSession, options))
-                                .awaitRecovery(waitingBatches.stream().anyMatch(WaitingBatch::permanentGap))));
+        ClusterClient cluster = backend.getCluster();
+        boolean permanentGap = waitingBatches.stream().anyMatch(WaitingBatch::permanentGap);
+        return sessionClosed.thenCompose(_ -> fetchLayout()).thenCompose(layout -> (permanentGap
+                        ? ProducerLease.fetchSettledProgress(cluster, key)
+                        : ProducerProgress.fetchProgress(cluster, key))
+                .thenCompose(progress -> new KeyedSession(cluster, progress, writerSession -> factory.createWriter(layout, writerSession, options))
+                        .awaitRecovery(permanentGap)));
     }
 
     /** Needs no controller quorum. */

@@ -65,9 +65,9 @@ final class KeyedSession implements ProducerSession {
         this.lease = new ProducerLease(cluster.getLoop(), progress);
         this.writerFactory = writerFactory;
         this.nextSequence = progress.getStoredEndSequence();
-        if (progress.getInheritedLeaseEndSequence() > nextSequence) {
+        if (progress.getLeases().getInheritedEndSequence() > nextSequence) {
             inheritedEvents =
-                    new StoredEvents(cluster, progress, nextSequence, progress.getInheritedLeaseEndSequence());
+                    new StoredEvents(cluster, progress, nextSequence, progress.getLeases().getInheritedEndSequence());
         }
     }
 
@@ -121,7 +121,7 @@ final class KeyedSession implements ProducerSession {
 
     @Override
     public CompletableFuture<?> close() {
-        CompletableFuture<?> released = isIdle() && !hasFailed() ? lease.releaseLease() : CompletableFuture.allOf();
+        CompletableFuture<?> released = endLease();
         failed = true;
         if (writer != null) {
             writer.close();
@@ -225,7 +225,7 @@ final class KeyedSession implements ProducerSession {
     }
 
     private boolean mayHaveBeenSent(long sequence) {
-        return sequence < Math.max(progress.getReservedEndSequence(), progress.getInheritedLeaseEndSequence());
+        return sequence < Math.max(progress.getReservedEndSequence(), progress.getLeases().getInheritedEndSequence());
     }
 
     private Match matchInheritedEvents(ProducedBatch batch, long firstSequence) {
@@ -322,7 +322,7 @@ final class KeyedSession implements ProducerSession {
     private void endRecovery(boolean batchFound) {
         if (inheritedEvents != null && !batchFound) {
             inheritedEvents.close();
-            if (nextSequence >= progress.getInheritedLeaseEndSequence()) {
+            if (nextSequence >= progress.getLeases().getInheritedEndSequence()) {
                 inheritedEvents = null;
             }
         }
@@ -335,15 +335,25 @@ final class KeyedSession implements ProducerSession {
         releaseScheduled = true;
         cluster.getLoop().schedule(delayNanos, () -> {
             releaseScheduled = false;
-            if (hasFailed()) {
-                return;
-            }
-            if (lease.getRemainingNanos() > 0 || !isIdle()) {
+            if (!hasFailed() && (lease.getRemainingNanos() > 0 || !isIdle())) {
                 scheduleRelease(Math.max(lease.getRemainingNanos(), Backend.RETRY_DELAY.toNanos()));
             } else {
-                var _ = lease.releaseLease();
+                var _ = endLease();
             }
         });
+    }
+
+    /** Unless the release succeeds, the session takes no further batch. */
+    private CompletableFuture<?> endLease() {
+        if (isIdle() && !hasFailed()) {
+            return lease.releaseLease().whenComplete((_, error) -> {
+                if (error != null) {
+                    lease.abandonLease(nextSequence);
+                }
+            });
+        }
+        lease.abandonLease(nextSequence);
+        return CompletableFuture.allOf();
     }
 
     private CompletableFuture<Void> sendEvents(ProducedBatch batch, long firstSequence) {

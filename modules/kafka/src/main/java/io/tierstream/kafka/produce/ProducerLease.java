@@ -1,5 +1,7 @@
 package io.tierstream.kafka.produce;
 
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.PartitionMessage;
@@ -25,11 +27,15 @@ final class ProducerLease {
     private final EventLoop loop;
     private final ProducerProgress progress;
     private final long openNanos;
+ private final boolean earlierLeaseFound;
     private @Nullable Grant confirmedGrant;
     private @Nullable Grant latestGrant;
     private long savedStoredEndSequence;
     private long eventCountSinceRenewal;
     private boolean failed;
+
+ /** Whether the table may name a lease of this session. */
+ private boolean unreleased;
 
     /** It is due for renewal from {@code renewalSequence} on. */
     private record Grant(long startNanos, long renewalSequence, long endSequence, CompletableFuture<Void> saved) {}
@@ -38,7 +44,28 @@ final class ProducerLease {
         this.loop = loop;
         this.progress = progress;
         this.openNanos = loop.getNanos();
+ this.earlierLeaseFound = progress.getLeases().getInheritedEndSequence() > 0;
         this.savedStoredEndSequence = progress.getStoredEndSequence();
+    }
+
+    /** Fetches the progress once the earlier sessions that still run have ended their leases, so that a gap can be judged. */
+    static CompletableFuture<ProducerProgress> fetchSettledProgress(ClusterClient cluster, ProducerKey key) {
+        return pollProgress(cluster, key, cluster.getLoop().getNanos() + DURATION_NANOS + 2 * RENEWAL_INTERVAL_NANOS);
+    }
+
+    private static CompletableFuture<ProducerProgress> pollProgress(ClusterClient cluster, ProducerKey key, long deadlineNanos) {
+        EventLoop loop = cluster.getLoop();
+        return ProducerProgress.fetchProgress(cluster, key).thenCompose(progress -> progress.getLeases()
+                .fetchReports()
+                .thenCompose(settled -> settled || loop.getNanos() - deadlineNanos >= 0
+                        ? CompletableFuture.completedFuture(progress)
+                        : awaitDelay(loop, Backend.RETRY_DELAY.toNanos()).thenCompose(_ -> pollProgress(cluster, key, deadlineNanos))));
+    }
+
+    private static CompletableFuture<Void> awaitDelay(EventLoop loop, long delayNanos) {
+        var elapsed = new CompletableFuture<Void>();
+        loop.schedule(delayNanos, () -> elapsed.complete(null));
+        return elapsed;
     }
 
     /** Returns whether an update has failed, usually because another session has made one. */
@@ -73,12 +100,7 @@ final class ProducerLease {
     /** Returns a future that completes when no earlier session sends a batch that it receives from now on. */
     CompletableFuture<Void> awaitEarlierLeases() {
         long remainingNanos = openNanos + INHERITED_DURATION_NANOS - loop.getNanos();
-        if (progress.getInheritedLeaseEndSequence() == 0 || remainingNanos <= 0) {
-            return CompletableFuture.allOf();
-        }
-        var expired = new CompletableFuture<Void>();
-        loop.schedule(remainingNanos, () -> expired.complete(null));
-        return expired;
+        return earlierLeaseFound && remainingNanos > 0 ? awaitDelay(loop, remainingNanos) : CompletableFuture.allOf();
     }
 
     /** Returns the time until the lease expires, which is not positive without one. */
@@ -93,7 +115,15 @@ final class ProducerLease {
         }
         confirmedGrant = null;
         latestGrant = null;
-        return saveProgress();
+        return saveProgress().thenRun(() -> unreleased = latestGrant != null);
+    }
+
+    /** Ends the lease of a session that has failed, and has taken no batch from {@code endSequence} on. */
+    void abandonLease(long endSequence) {
+        if (unreleased) {
+            unreleased = false;
+            progress.getLeases().reportUsage(endSequence);
+        }
     }
 
     CompletableFuture<Void> saveProgress() {
@@ -115,6 +145,7 @@ final class ProducerLease {
         long leaseEndSequence = Math.max(endSequence + unusedCount, latestGrant == null ? 0 : latestGrant.endSequence);
         var grant = new Grant(nowNanos, endSequence + unusedCount / 2, leaseEndSequence, new CompletableFuture<>());
         eventCountSinceRenewal = 0;
+ unreleased = true;
         latestGrant = grant;
         Futures.handleOutcome(
                 loop,

@@ -33,8 +33,7 @@ public final class ProducerProgress {
 
     private static final String UNRESERVED_END_KEY = "unreserved";
 
-    /** The sequence before which a session may have sent batches that the table does not list. */
-    private static final String LEASED_END_KEY = "leased";
+    
 
     /** Exceeds the session epochs of formats 1 to 3, which the controller allocated. */
     private static final long MIN_SESSION_EPOCH = 1L << 40;
@@ -56,7 +55,7 @@ public final class ProducerProgress {
     /** The reserved end in the cluster that a restore has continued, or 0. */
     private final long restoredEndSequence;
 
-    private final long inheritedLeaseEndSequence;
+    private final LeaseRecords leases;
     private final long unreservedStartSequence;
     private final long unreservedEndSequence;
     private boolean unreservedEndChanged;
@@ -94,7 +93,7 @@ public final class ProducerProgress {
             boolean epochEnded,
             @Since(4) long skippedEndSequence) {}
 
-    private ProducerProgress(ProducerKey key, TableHandle table, Table content, int clusterHash) {
+    private ProducerProgress(ProducerKey key, TableHandle table, LeaseRecords leases, Table content, int clusterHash) {
         this.key = key;
         this.table = table;
         this.clusterHash = clusterHash;
@@ -117,7 +116,8 @@ public final class ProducerProgress {
             decodeEntry(content, OVERTAKEN_KEY, OvertakenBatches.class)
                     .ifPresent(saved -> overtakenBatches.addAll(saved.batches));
         }
-        inheritedLeaseEndSequence = current ? decodeSequence(content, LEASED_END_KEY) : 0;
+        this.leases = leases;
+ if (!current) { leases.discardInheritedLeases(); }
         overtakenBatchesChanged = !current;
         long savedUnreservedEnd = decodeSequence(content, UNRESERVED_END_KEY);
         unreservedEndSequence = savedReservations.isEmpty() ? storedEnd : current ? savedUnreservedEnd : 0;
@@ -131,8 +131,7 @@ public final class ProducerProgress {
         return TableHandle.fetchTable(cluster, containerId, name)
                 .thenApply(content -> new ProducerProgress(
                         key,
-                        new TableHandle(cluster, containerId, name, content.version(), TIME_TO_LIVE),
-                        content,
+                        new TableHandle(cluster, containerId, name, content.version(), TIME_TO_LIVE), new LeaseRecords(cluster, containerId, name, content), content,
                         cluster.getViewTracker().getView().clusterId().hashCode()));
     }
 
@@ -157,10 +156,9 @@ public final class ProducerProgress {
         return WriterSession.createFingerprinted(formatWriterId(), MIN_SESSION_EPOCH + table.getVersion());
     }
 
-    /** Returns the end of the sequences under the leases that earlier sessions have not released, or 0. */
-    long getInheritedLeaseEndSequence() {
-        return inheritedLeaseEndSequence;
-    }
+    LeaseRecords getLeases() {
+ return leases;
+ }
 
     String formatWriterId() {
         return "kafka-%d-%d%s"
@@ -255,12 +253,7 @@ public final class ProducerProgress {
         List<TableEntry> entries = new ArrayList<>(3);
         entries.add(TableCodec.encode(STORED_KEY, Progress.class, new Progress(storedEndSequence)));
         entries.add(TableCodec.encode(RESERVED_KEY, Reservations.class, reservations));
-        long leasedEnd = Math.max(
-                leaseEndSequence, inheritedLeaseEndSequence > storedEndSequence ? inheritedLeaseEndSequence : 0);
-        entries.add(
-                leasedEnd == 0
-                        ? new TableEntry(LEASED_END_KEY, null)
-                        : TableCodec.encode(LEASED_END_KEY, Progress.class, new Progress(leasedEnd)));
+        entries.addAll(leases.listChanges(leaseEndSequence, storedEndSequence));
         if (overtakenBatchesChanged) {
             overtakenBatchesChanged = false;
             entries.add(TableCodec.encode(

@@ -1,0 +1,125 @@
+package io.tierstream.kafka.produce;
+
+import java.util.ArrayList;
+import io.tierstream.client.cluster.ClusterClient;
+import java.util.concurrent.CompletableFuture;
+import io.tierstream.protocol.runtime.Completions;
+import java.time.Duration;
+import io.tierstream.protocol.model.ErrorCode;
+import java.util.List;
+import java.util.Map;
+import io.tierstream.protocol.message.TableMessage.Table;
+import io.tierstream.client.kafka.TableCodec;
+import io.tierstream.protocol.message.TableMessage.TableEntry;
+import io.tierstream.client.partition.TableHandle;
+import java.util.TreeMap;
+import io.tierstream.kafka.produce.ProducerProgress.Progress;
+
+/**
+ * The entries of a producer's table that name the {@linkplain ProducerLease leases} and their last sequences. A session that has lost the
+ * table cannot release its lease there, so it reports in a second table how much of it it has used. Confined to its event loop.
+ */
+final class LeaseRecords {
+    private static final String KEY_PREFIX = "leased/";
+
+    /** Stands for the leases beyond {@link #MAX_COUNT}. */
+    private static final String MERGED_KEY = KEY_PREFIX + "merged";
+
+    private static final int MAX_COUNT = 32;
+    private static final int MAX_REPORT_ATTEMPT_COUNT = 3;
+    private static final Duration REPORT_TIME_TO_LIVE = Duration.ofHours(1);
+
+    private final ClusterClient cluster;
+    private final int containerId;
+    private final String reportTableName;
+    private final String ownKey;
+
+    /** The ends of earlier sessions' leases, by key. */
+    private final Map<String, Long> inheritedEnds;
+
+    
+
+    LeaseRecords(ClusterClient cluster, int containerId, String tableName, Table content) {
+        this.cluster = cluster;
+        this.containerId = containerId;
+        this.reportTableName = tableName + "/used";
+        this.ownKey = KEY_PREFIX + Long.toHexString(cluster.getLoop().getRandom().nextLong());
+        this.inheritedEnds = decodeEnds(content);
+    }
+
+    /** Returns 0 without an inherited lease. */
+    long getInheritedEndSequence() {
+        return inheritedEnds.values().stream().max(Long::compare).orElse(0L);
+    }
+
+    /** Forgets the inherited leases at the next update. */
+    void discardInheritedLeases() {
+        inheritedEnds.replaceAll((_, _) -> 0L);
+    }
+
+    /** Narrows the inherited leases to what their sessions have used. Returns whether all have reported that. */
+    CompletableFuture<Boolean> fetchReports() {
+        if (getInheritedEndSequence() == 0) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return TableHandle.fetchTable(cluster, containerId, reportTableName).thenApply(content -> {
+            Map<String, Long> usedEnds = decodeEnds(content);
+            usedEnds.forEach((key, usedEnd) -> inheritedEnds.computeIfPresent(key, (_, end) -> Math.min(end, usedEnd)));
+            return usedEnds.keySet().containsAll(inheritedEnds.keySet());
+        });
+    }
+
+    /** Returns the changes of the producer's table. {@code ownEndSequence} is 0 if this session has no lease. */
+    List<TableEntry> listChanges(long ownEndSequence, long storedEndSequence) {
+        List<TableEntry> changes = new ArrayList<>(List.of(encodeEnd(ownKey, ownEndSequence)));
+        long mergedEnd = inheritedEnds.size() >= MAX_COUNT ? getInheritedEndSequence() : 0;
+        for (String key : List.copyOf(inheritedEnds.keySet())) {
+            if (mergedEnd > 0 || inheritedEnds.getOrDefault(key, 0L) <= storedEndSequence) {
+                inheritedEnds.remove(key);
+                if (mergedEnd == 0 || !key.equals(MERGED_KEY)) {
+                    changes.add(encodeEnd(key, 0));
+                }
+            }
+        }
+        if (mergedEnd > 0) {
+            inheritedEnds.put(MERGED_KEY, mergedEnd);
+            changes.add(encodeEnd(MERGED_KEY, mergedEnd));
+        }
+        return changes;
+    }
+
+    /** Reports that this session sends nothing from {@code endSequence} on. Without the report, its whole lease counts. */
+    void reportUsage(long endSequence) {
+        sendReport(endSequence, MAX_REPORT_ATTEMPT_COUNT);
+    }
+
+    private void sendReport(long endSequence, int remainingAttemptCount) {
+        var _ = TableHandle.fetchTable(cluster, containerId, reportTableName)
+                .thenCompose(content -> {
+                    List<TableEntry> changes = new ArrayList<>(List.of(encodeEnd(ownKey, endSequence)));
+                    decodeEnds(content).entrySet().stream()
+                            .filter(entry -> !entry.getKey().equals(ownKey))
+                            .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                            .skip(MAX_COUNT)
+                            .forEach(entry -> changes.add(encodeEnd(entry.getKey(), 0)));
+                    return new TableHandle(cluster, containerId, reportTableName, content.version(), REPORT_TIME_TO_LIVE).updateEntries(changes);
+                })
+                .whenComplete((_, error) -> {
+                    if (error != null && remainingAttemptCount > 1 && Completions.hasCode(error, ErrorCode.FENCED)) {
+                        sendReport(endSequence, remainingAttemptCount - 1);
+                    }
+                });
+    }
+
+    private static Map<String, Long> decodeEnds(Table content) {
+        Map<String, Long> ends = new TreeMap<>();
+        content.entries().stream()
+                .filter(entry -> entry.key().startsWith(KEY_PREFIX))
+                .forEach(entry -> ends.put(entry.key(), TableCodec.decode(Progress.class, entry).sequence()));
+        return ends;
+    }
+
+    private static TableEntry encodeEnd(String key, long endSequence) {
+        return endSequence == 0 ? new TableEntry(key, null) : TableCodec.encode(key, Progress.class, new Progress(endSequence));
+    }
+}
