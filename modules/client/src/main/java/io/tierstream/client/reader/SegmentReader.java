@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * to start. Confined to its event loop; no method blocks or calls the listener.
  */
 public final class SegmentReader {
-    private static final long MIN_WINDOW_BYTES = 1 << 10;
+    /** The segment reads ahead within the budget of its reader. */
+ public static final long SHARED_CREDIT = -1;
+
+ private static final long MIN_WINDOW_BYTES = 1 << 10;
     private static final long MAX_WINDOW_BYTES = 8 << 20;
 
     private final ClusterClient cluster;
@@ -63,6 +66,14 @@ public final class SegmentReader {
 
         /** This reader selects no event before {@code position}. It can follow the events after that position. */
         default void onStartPosition(SegmentPosition position) {}
+
+        /**
+         * Returns how many decoded bytes of the segment's slices may be on their way, or {@link #SHARED_CREDIT}. A slice is requested
+         * while those are fewer. It then takes none of the reader's budget, and {@link #resumeSlices} follows each increase.
+         */
+        default long getSliceCreditBytes(long segmentId) {
+            return SHARED_CREDIT;
+        }
 
         /** Returns true if only {@code segment}, of which a slice cannot be read, is to be stopped. Otherwise the reader fails. */
         default boolean onSegmentFailure(SegmentInfo segment, TierstreamException error) {
@@ -161,6 +172,15 @@ public final class SegmentReader {
             pacer.discardSegment(segmentId);
         }
         return endingSegmentIds.remove(segmentId) || cursor != null;
+    }
+
+    /** See {@link Listener#getSliceCreditBytes}. */
+    public void resumeSlices() {
+        slices.resumeRuns();
+    }
+
+    long getSliceCreditBytes(SegmentCursor cursor) {
+        return listener.getSliceCreditBytes(cursor.getSegmentId());
     }
 
     /** Ends present and future segments at {@code cut}. */

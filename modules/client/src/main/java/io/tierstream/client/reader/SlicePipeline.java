@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A paced reader can hold its whole budget in events that are due much later than those of a segment that starts
  * afterwards. Urgent slices therefore have an {@link Overdraft} for fetching, and another for decoding.
+ *
+ * <p>A merge needs a slice of each of its segments at once, and no later ones. It therefore gives each segment a credit of its own.
  */
 final class SlicePipeline {
     /** The limit on the objects of the undecoded slices. A store reads adjacent slices of an object with one request. */
@@ -63,6 +65,9 @@ final class SlicePipeline {
     /** The fetched slices whose run has no earlier one that is still undecoded, in request order or, if paced, by time. */
     private final NavigableSet<Undecoded> decodableReads =
             new TreeSet<>(Comparator.comparingLong(Undecoded::priority).thenComparingLong(Undecoded::number));
+
+    /** The runs that have left {@link #runsByTime} because their segments have no credit. */
+    private final List<Run> suspendedRuns = new ArrayList<>();
 
     private final Set<SegmentCursor> readingCursors = new HashSet<>();
     private final Overdraft fetchOverdraft = new Overdraft();
@@ -121,7 +126,10 @@ final class SlicePipeline {
         /** The offset that follows the requested slices. */
         long requestedOffset;
 
-        boolean firstSliceDelivered;
+        /** The decoded size of {@code reads}. */
+ long pendingBytes;
+
+ boolean firstSliceDelivered;
         boolean abandoned;
 
         Run(SegmentCursor cursor, List<Slice> slices) {
@@ -134,7 +142,10 @@ final class SlicePipeline {
     /** A requested slice. When it is complete, exactly one of {@code result} and {@code failure} is set. */
     private static final class Read {
         final Slice slice;
-        long reservedBytes;
+ long reservedBytes;
+
+ /** Whether the credit of its segment has admitted it, instead of the budget. */
+ boolean credited;
         SliceDecoder.@Nullable Result result;
 
         @Nullable
@@ -179,12 +190,19 @@ final class SlicePipeline {
         return advanceScheduled || activeCount > 0;
     }
 
+    void resumeRuns() {
+        if (!suspendedRuns.isEmpty()) {
+            scheduleAdvance();
+        }
+    }
+
     void close() {
         if (!closed && sharedMemory != null) {
             sharedMemory.releaseReader();
         }
         closed = true;
         runsByTime.clear();
+ suspendedRuns.clear();
         decodableReads.clear();
         fetcher.close();
     }
@@ -201,6 +219,8 @@ final class SlicePipeline {
     }
 
     private void advanceReads() {
+ runsByTime.addAll(suspendedRuns);
+ suspendedRuns.clear();
         requestSlices();
         startDecoding();
         requestSlices();
@@ -215,9 +235,12 @@ final class SlicePipeline {
 
     /** A third of the budget is left for decoded events. */
     private boolean mayStartFetch(Slice slice) {
-        return (readCountsByObject.size() < MAX_OBJECT_COUNT || readCountsByObject.containsKey(slice.objectKey()))
-                && reservedBytes + slice.byteLength() <= budgetBytes
+        return mayRequestObject(slice) && reservedBytes + slice.byteLength() <= budgetBytes
                 && undecodedBytes + slice.byteLength() <= budgetBytes - budgetBytes / 3;
+    }
+
+    private boolean mayRequestObject(Slice slice) {
+        return readCountsByObject.size() < MAX_OBJECT_COUNT || readCountsByObject.containsKey(slice.objectKey());
     }
 
     private void requestSlices() {
@@ -228,8 +251,14 @@ final class SlicePipeline {
                     && filter.mayMatchEventTime(slice)
                     && slice.firstOffset() < run.cursor.getEndOffset()
                     && slice.firstAppendTimeMicros() < filter.getTimes().toMicros();
-            boolean overBudget =
-                    needed && (undecodedCount >= MAX_FETCH_COUNT || (reservedBytes > 0 && !mayStartFetch(slice)));
+            long creditBytes = needed ? reader.getSliceCreditBytes(run.cursor) : SegmentReader.SHARED_CREDIT;
+            boolean credited = creditBytes != SegmentReader.SHARED_CREDIT;
+            if (credited && run.pendingBytes >= creditBytes) {
+                suspendedRuns.add(runsByTime.remove());
+                continue;
+            }
+            boolean fits = credited ? mayRequestObject(slice) : reservedBytes == 0 || mayStartFetch(slice);
+            boolean overBudget = needed && (undecodedCount >= MAX_FETCH_COUNT || !fits);
             if (overBudget && !fetchOverdraft.admits(run, slice, slice.byteLength())) {
                 return;
             }
@@ -242,6 +271,8 @@ final class SlicePipeline {
                 runsByTime.add(run);
             }
             run.reads.add(read);
+ run.pendingBytes += estimateBytes(slice);
+ read.credited = credited;
             if (overBudget) {
                 fetchOverdraft.addRead(read, read.slice.byteLength());
             }
@@ -306,7 +337,7 @@ final class SlicePipeline {
             Read read = next.read();
             long decodedBytes = (long) (estimateBytes(read.slice) * next.fetch().getFetchedFraction());
             boolean overBudget =
-                    reservedBytes > undecodedBytes && reservedBytes - read.reservedBytes + decodedBytes > budgetBytes;
+                    !read.credited && reservedBytes > undecodedBytes && reservedBytes - read.reservedBytes + decodedBytes > budgetBytes;
             if (overBudget && !decodingOverdraft.admits(next.run(), read.slice, decodedBytes)) {
                 break;
             }
@@ -374,6 +405,7 @@ final class SlicePipeline {
     private void deliverReads(Run run) {
         while (!closed && !run.reads.isEmpty() && run.reads.element().isComplete()) {
             Read read = run.reads.remove();
+ run.pendingBytes -= estimateBytes(read.slice);
             if (run.abandoned || run.cursor.isAtEnd()) {
                 resizeReservation(read, 0);
             } else {
@@ -412,11 +444,14 @@ final class SlicePipeline {
             reader.fail(error);
             return;
         }
+        if (read.credited) {
+            resizeReservation(read, 0);
+        }
         for (SliceDecoder.Part part : parts) {
             long byteCount = part.byteCount();
             // The listener may stop the segment after any part.
             reader.deliverEvents(reader.isStarted(run.cursor) ? part.events() : List.of(), byteCount, () -> {
-                resizeReservation(read, read.reservedBytes - byteCount);
+                resizeReservation(read, read.credited ? 0 : read.reservedBytes - byteCount);
                 scheduleAdvance();
             });
         }

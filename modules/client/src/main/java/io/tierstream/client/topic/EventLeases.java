@@ -11,6 +11,7 @@ import java.util.function.LongConsumer;
  */
 public final class EventLeases {
     private final Deque<Lease> leases = new ArrayDeque<>();
+ private Runnable releaseListener = () -> {};
 
     /** A batch whose events have gone to several partitions. Its reader gets the credit back when all of them have returned it. */
     public static final class SharedBatch {
@@ -64,7 +65,13 @@ public final class EventLeases {
         leases.add(lease);
     }
 
+    /** {@code listener} runs at each call of {@link #releaseEvents}. */
+    void setReleaseListener(Runnable listener) {
+        releaseListener = listener;
+    }
+
     public void releaseEvents(long eventCount) {
+        releaseListener.run();
         for (long remainingCount = eventCount; remainingCount > 0 && !leases.isEmpty(); ) {
             Lease first = leases.element();
             int releasedCount = (int) Math.min(remainingCount, first.eventCount);

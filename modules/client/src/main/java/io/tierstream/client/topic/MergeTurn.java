@@ -57,6 +57,11 @@ final class MergeTurn {
         return waiting ? 0 : budgetBytes;
     }
 
+    /** Returns how much the merge may read ahead, beyond the slices that it needs. */
+    long getReadAheadBytes() {
+        return Math.max(account.getGrantedBytes() / 6, budgetBytes / 24);
+    }
+
     void recordProgress() {
         if (!progressed) {
             progressed = true;

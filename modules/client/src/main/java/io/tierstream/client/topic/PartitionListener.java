@@ -14,8 +14,8 @@ public interface PartitionListener {
     /** Follows each series of events. No further event has an offset before {@code nextOffset}. */
     void onProgress(long nextOffset);
 
-    /** Returns whether the listener has enough events for its consumer's next request. */
-    boolean hasBacklog();
+    /** Returns the size of the events that wait for the listener's consumer. */
+ long getBacklogBytes();
 
     /** The reader has stopped. Unless {@code attributed}, the cause may be another partition of its feed. */
     void onFailure(TierstreamException error, boolean attributed);

@@ -1,5 +1,6 @@
 package io.tierstream.client.topic;
 
+import io.tierstream.client.reader.SegmentReader;
 import static java.util.Objects.requireNonNull;
 
 import io.tierstream.client.Event;
@@ -41,7 +42,10 @@ public final class PartitionMerger implements SegmentFeed.Sink {
     /** The next push of a segment that has had one within this time is likely to come sooner than a watermark, and costs nothing. */
     private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
 
-    private static final int EVENT_OVERHEAD_BYTES = 96;
+    /** About what one fetch takes from a partition. */
+ private static final long FETCH_BYTES = 1 << 20;
+
+ private static final int EVENT_OVERHEAD_BYTES = 96;
     private static final int HEADER_OVERHEAD_BYTES = 64;
 
     private final RangePartition partition;
@@ -126,6 +130,7 @@ public final class PartitionMerger implements SegmentFeed.Sink {
         this.startOffset = startOffset;
         this.numbering = cut.numbering();
         this.frontier = startSegments(cut);
+ listener.getLeases().setReleaseListener(feed::resumeSlices);
     }
 
     /** Stops reading. The listener receives no further callback, and releases its leases. */
@@ -180,6 +185,19 @@ public final class PartitionMerger implements SegmentFeed.Sink {
             finishSource(source, successors);
         }
         mergeEvents();
+    }
+
+    /** A segment that ran ahead of the others would only fill the merge's memory. */
+    @Override
+    public long getSliceCreditBytes(long segmentId) {
+        Source source = sourcesById.get(segmentId);
+        if (source == null || sourcesById.size() == 1) {
+            return SegmentReader.SHARED_CREDIT;
+        }
+        long readAheadBytes = turn.getReadAheadBytes();
+        return listener.getBacklogBytes() > readAheadBytes
+                ? 0
+                : Math.max(readAheadBytes / sourcesById.size() + 1 - source.byteCount, 0);
     }
 
     @Override
@@ -423,7 +441,7 @@ public final class PartitionMerger implements SegmentFeed.Sink {
         if (waitingBytes == 0 || !listener.getLeases().holdsCredit()) {
             return;
         }
-        if (!listener.hasBacklog()
+        if (listener.getBacklogBytes() < FETCH_BYTES
                 && (!feed.isReceiving(this, sourcesByKey.element().segment.segmentId())
                         || loop.getNanos() - progressNanos > MAX_CREDIT_HOLD_NANOS)) {
             listener.getLeases().returnCredit();

@@ -42,6 +42,11 @@ public final class SegmentFeed {
 
         void onSegmentEnd(SegmentInfo segment, List<SegmentInfo> successors);
 
+        /** See {@link SegmentReader.Listener#getSliceCreditBytes}. */
+        default long getSliceCreditBytes(long segmentId) {
+            return SegmentReader.SHARED_CREDIT;
+        }
+
         /** Unless {@code attributed}, the cause may be a segment of another sink. */
         void onFailure(TierstreamException error, boolean attributed);
     }
@@ -80,6 +85,14 @@ public final class SegmentFeed {
     /** Frees the connections and the memory of the readers that have no segment. */
     public void closeIdleReaders() {
         channels.stream().filter(channel -> channel.sinks.isEmpty()).forEach(Channel::closeReader);
+    }
+
+    void resumeSlices() {
+        for (Channel channel : channels) {
+            if (channel.reader != null) {
+                channel.reader.resumeSlices();
+            }
+        }
     }
 
     /** See {@link SegmentReader#isReceiving}. */
@@ -147,6 +160,12 @@ public final class SegmentFeed {
             if (sink != null) {
                 sink.onSegmentEnd(segment, successors);
             }
+        }
+
+        @Override
+        public long getSliceCreditBytes(long segmentId) {
+            Sink sink = sinks.get(segmentId);
+            return sink == null ? SegmentReader.SHARED_CREDIT : sink.getSliceCreditBytes(segmentId);
         }
 
         @Override

@@ -113,8 +113,8 @@ public final class TimestampScan implements PartitionListener {
     }
 
     @Override
-    public boolean hasBacklog() {
-        return false;
+    public long getBacklogBytes() {
+ return 0;
     }
 
     @Override

@@ -31,8 +31,7 @@ final class PartitionReader {
     /** An estimate for a cursor without events, its subscription, and the requests that locate it. */
     static final long CURSOR_BYTES = 1 << 10;
 
-    /** About what one fetch takes from a partition. */
-    private static final long BACKLOG_BYTES = 1 << 20;
+    
 
     private final Backend backend;
     private final EventLoop loop;
@@ -183,8 +182,8 @@ final class PartitionReader {
         }
 
         @Override
-        public boolean hasBacklog() {
-            return cursor.getBufferedBytes() >= BACKLOG_BYTES;
+        public long getBacklogBytes() {
+ return cursor.getBufferedBytes();
         }
 
         /** The error follows the buffered records. Damage is reported even if it names no segment, such as that of an index page. */

@@ -78,8 +78,8 @@ final class RecordScan implements PartitionListener {
     }
 
     @Override
-    public boolean hasBacklog() {
-        return false;
+    public long getBacklogBytes() {
+ return 0;
     }
 
     @Override

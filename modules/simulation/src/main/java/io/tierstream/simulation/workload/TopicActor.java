@@ -219,8 +219,8 @@ final class TopicActor implements Actor {
         }
 
         @Override
-        public boolean hasBacklog() {
-            return heldCount > 0;
+        public long getBacklogBytes() {
+ return heldCount > 0 ? Long.MAX_VALUE : 0;
         }
 
         @Override
