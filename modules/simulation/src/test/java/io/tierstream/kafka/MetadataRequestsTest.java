@@ -102,7 +102,7 @@ class MetadataRequestsTest {
                         .apiKeys()
                         .find(ApiKeys.METADATA.id)
                         .maxVersion())
-                .isEqualTo((short) 10);
+                .isEqualTo((short) 12);
     }
 
     @Test
