@@ -83,6 +83,11 @@ class KafkaDifferentialIT {
         CLUSTER.getClient().getAdmin().scaleStream(topic, List.of(Bytes.ofUtf8("2"), Bytes.ofUtf8("4")), List.of());
 
         AdminScript.checkOffsets(KafkaClients.of(CLUSTER), topic);
+        KafkaClients.waitUntil("the truncation", () -> CLUSTER.getClient().getAdmin().describeStream(topic).startTime() != null);
+        assertThat(KafkaClients.readStream(CLUSTER.getClient(), topic))
+                .as("the last deleted record, whose append time a later one could have, and the retained one")
+                .extracting(event -> new String(event.value(), UTF_8))
+                .containsExactlyInAnyOrder("6", "7");
         AdminScript.checkAddedPartitions(KafkaClients.of(CLUSTER), topic);
     }
 

@@ -1,5 +1,7 @@
 package io.tierstream.kafka;
 
+import io.tierstream.kafka.backend.ClientKind;
+import java.util.stream.Stream;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -75,20 +77,30 @@ class ListOffsetsTest {
     @Test
     @ExpectedFailure(bug = "earliest-offset-needs-object-store", message = "the earliest offset")
     void listsAStartWithinTieredEventsWithoutTheBucket() {
-        appendRecord(0, 0, new byte[1]);
-        listeners.world.runFor(Duration.ofSeconds(2));
-        Instant startTime = listeners.awaitResult(listeners.admin.fetchClusterTime(Duration.ZERO));
-        listeners.world.runFor(Duration.ofMillis(100));
-        appendRecord(0, 0, new byte[1]);
-        listeners.awaitResult(listeners.admin.flushStream(TOPIC));
-        listeners.awaitResult(listeners.admin.truncateStream(TOPIC, startTime));
-        listeners.cluster.getObjectStore().setOutage(true);
+ truncateWithinASliceAndStopTheBucket();
 
         assertThat(listOffsets(List.of(0), ListOffsetsRequest.EARLIEST_TIMESTAMP)
                         .getFirst()
                         .offset())
                 .as("the earliest offset")
                 .isEqualTo(1);
+    }
+
+    @Test
+    void answersAJavaClientsOtherTopicWhileAStartNeedsTheBucket() {
+        listeners.awaitResult(listeners.admin.createStream("other", StreamConfig.DEFAULT.withPartitions(1), List.of()));
+        truncateWithinASliceAndStopTheBucket();
+        var partitions = List.of(new ListOffsetsPartition().setTimestamp(ListOffsetsRequest.EARLIEST_TIMESTAMP));
+        var request = new ListOffsetsRequestData().setTopics(Stream.of(TOPIC, "other")
+                .map(name -> new ListOffsetsTopic().setName(name).setPartitions(partitions))
+                .toList());
+
+        var response = listeners.callListener(0, backend -> new OffsetQueries(backend).listOffsets(request, ClientKind.JAVA));
+        listeners.world.runUntil(response::isDone, Duration.ofSeconds(2));
+
+        assertThat(response.join().topics())
+                .extracting(topic -> Errors.forCode(topic.partitions().getFirst().errorCode()))
+                .containsExactly(Errors.NOT_LEADER_OR_FOLLOWER, Errors.NONE);
     }
 
     @Test
@@ -162,6 +174,17 @@ class ListOffsetsTest {
                                 new PartitionProduceData().setIndex(partition).setRecords(records))));
         assertThat(listeners.awaitResult(listeners.sendRequest(0, request)).errorCode())
                 .isZero();
+    }
+
+    private void truncateWithinASliceAndStopTheBucket() {
+        appendRecord(0, 0, new byte[1]);
+        listeners.world.runFor(Duration.ofSeconds(2));
+        Instant startTime = listeners.awaitResult(listeners.admin.fetchClusterTime(Duration.ZERO));
+        listeners.world.runFor(Duration.ofMillis(100));
+        appendRecord(0, 0, new byte[1]);
+        listeners.awaitResult(listeners.admin.flushStream(TOPIC));
+        listeners.awaitResult(listeners.admin.truncateStream(TOPIC, startTime));
+        listeners.cluster.getObjectStore().setOutage(true);
     }
 
     private List<ListOffsetsPartitionResponse> listOffsets(List<Integer> partitions, long timestamp) {

@@ -542,7 +542,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
             case SaslAuthenticateRequestData data -> completedFuture(sasl.authenticate(data));
             case ProduceRequestData data -> applyProduceTimeout(data, startProduce(data, frame));
             case FetchRequestData data -> getFetchSession().fetchRecords(data);
-            case ListOffsetsRequestData data -> new OffsetQueries(getBackend()).listOffsets(data);
+            case ListOffsetsRequestData data -> new OffsetQueries(getBackend()).listOffsets(data, clientKind);
             case OffsetForLeaderEpochRequestData data -> LeaderEpochs.findEndOffsets(getBackend(), data);
             case InitProducerIdRequestData data ->
                 createProduceRequests(getSession()).initProducerId(data);

@@ -1,5 +1,9 @@
 package io.tierstream.kafka.fetch;
 
+import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.client.cluster.Futures;
+import java.util.stream.IntStream;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.Optional;
 import io.tierstream.protocol.model.Topic.Deletion;
@@ -38,7 +42,10 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
 public final class OffsetQueries {
     static final long MAX_TIMESTAMP = Long.MAX_VALUE / 1000 - 1000;
 
-    private final Backend backend;
+    /** How long the offsets of one topic wait for those of the others. */
+ private static final long MAX_TOPIC_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+ private final Backend backend;
     private final SearchQueue searches;
     private final Map<Long, CompletableFuture<Layout>> startsByStreamId = new HashMap<>();
     private final Map<Long, CompletableFuture<Layout>> confirmedLayoutsByStreamId = new HashMap<>();
@@ -72,29 +79,41 @@ public final class OffsetQueries {
     }
 
     public CompletableFuture<ListOffsetsResponseData> listOffsets(ListOffsetsRequestData request) {
-        var response = new ListOffsetsResponseData();
-        List<CompletableFuture<?>> results = new ArrayList<>();
-        for (ListOffsetsTopic topic : request.topics()) {
-            var topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
-            response.topics().add(topicResponse);
-            CompletableFuture<Layout> layout = backend.getLayouts().getRecentLayout(topic.name());
-            for (ListOffsetsPartition partition : topic.partitions()) {
-                var result = new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
-                topicResponse.partitions().add(result);
-                results.add(runQuery(
-                                layout,
-                                known -> findOffset(openLog(known, partition.partitionIndex()), partition.timestamp()))
-                        .handleAsync(
-                                (match, error) -> error == null
-                                        ? result.setOffset(match.offset()).setTimestamp(match.timestamp())
-                                        : result.setErrorCode(KafkaErrors.convertTopicError(error)
-                                                .error()
-                                                .code()),
-                                backend.getCluster().getLoop()));
-            }
+        return listOffsets(request, ClientKind.OTHER);
+    }
+
+    /** The Java client asks again only for the partitions that failed, so it gets a topic's offsets without waiting for a slow one. */
+    public CompletableFuture<ListOffsetsResponseData> listOffsets(ListOffsetsRequestData request, ClientKind clientKind) {
+        List<CompletableFuture<ListOffsetsTopicResponse>> results = request.topics().stream().map(this::listTopicOffsets).toList();
+        CompletableFuture<?>[] futures = results.toArray(CompletableFuture<?>[]::new);
+        CompletableFuture<Void> answerable = CompletableFuture.allOf(futures);
+        if (clientKind == ClientKind.JAVA && results.size() > 1) {
+            var _ = CompletableFuture.anyOf(futures).thenRun(() -> backend.getCluster().getLoop().schedule(MAX_TOPIC_WAIT_NANOS, () -> answerable.complete(null)));
         }
-        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> response);
+        return answerable.thenApply(_ -> new ListOffsetsResponseData().setTopics(IntStream.range(0, results.size())
+                .mapToObj(index -> results.get(index).isDone() ? results.get(index).join() : postponeTopic(request.topics().get(index)))
+                .toList()));
+    }
+
+    private CompletableFuture<ListOffsetsTopicResponse> listTopicOffsets(ListOffsetsTopic topic) {
+        CompletableFuture<Layout> layout = backend.getLayouts().getRecentLayout(topic.name());
+        List<CompletableFuture<ListOffsetsPartitionResponse>> results = new ArrayList<>();
+        for (ListOffsetsPartition partition : topic.partitions()) {
+            var result = new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
+            results.add(runQuery(layout, known -> findOffset(openLog(known, partition.partitionIndex()), partition.timestamp()))
+                    .handleAsync(
+                            (match, error) -> error == null
+                                    ? result.setOffset(match.offset()).setTimestamp(match.timestamp())
+                                    : result.setErrorCode(KafkaErrors.convertTopicError(error).error().code()),
+                            backend.getCluster().getLoop()));
+        }
+        return Futures.collectResults(results).thenApply(partitions -> new ListOffsetsTopicResponse().setName(topic.name()).setPartitions(partitions));
+    }
+
+    private static ListOffsetsTopicResponse postponeTopic(ListOffsetsTopic topic) {
+        return new ListOffsetsTopicResponse().setName(topic.name()).setPartitions(topic.partitions().stream()
+                .map(partition -> new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex()).setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code()))
+                .toList());
     }
 
     /** Returns the deletion of the records before {@code offset}, or before the end for {@link DeleteRecordsRequest#HIGH_WATERMARK}. */
