@@ -47,7 +47,9 @@ A session's epoch is the version of its first update, so it needs no controller.
 - A fingerprint object now has each event's sequence, in one to three bytes. Without it, a group that straddles the table's last sequence proves nothing.
 - The first batch after 2 s of silence takes two round trips. A longer lease would lengthen the wait of a new epoch.
 - If a node fails, and the events of its last 500 ms are tiered before the producer returns, the lookup needs the bucket. The table alone used to suffice.
-- A producer that reuses sequences while its old node still runs can get timeouts where it got a refusal.
+- A lease covers one connection between two errors. `KafkaDifferentialIT` found that an old holder otherwise stores and acknowledges other records at sequences that a later one has used.
+  That remains possible if a producer changes its node, returns within 2 s to the same connection without any error there, and reuses sequences. The records are then stored, or time out.
+  Making every change of node wait for the old lease would exclude it, and add 2 s to each failover.
 
 ## What the simulator found
 

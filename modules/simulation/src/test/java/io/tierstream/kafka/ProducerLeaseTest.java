@@ -1,5 +1,7 @@
 package io.tierstream.kafka;
 
+import io.tierstream.kafka.produce.ProducePipeline;
+import java.util.SplittableRandom;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.apache.kafka.common.protocol.Errors.DUPLICATE_SEQUENCE_NUMBER;
 import static org.apache.kafka.common.protocol.Errors.NONE;
@@ -97,6 +99,19 @@ class ProducerLeaseTest {
         assertThat(produceValues(1, BATCH_SIZE, otherValues)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
 
         assertThat(listeners.readValues()).containsExactlyInAnyOrderElementsOf(createValues(0, 4 * BATCH_SIZE));
+    }
+
+    /** The other records are in a segment that the second listener has not reached, so only the table can tell the first one. */
+    @Test
+    void storesNoOtherRecordsFromANewConnectionUnderALostLease() {
+        produceValues(0, 0, List.of(0));
+        produceValues(1, 1, List.of(1));
+
+        var response = listeners.sendRequest(0, new ProducePipeline(new SplittableRandom(9)), listeners.createProduceRequest(0, 0, 1, List.of(7)));
+
+        assertThat(listeners.awaitResult(response).errorCode()).isEqualTo(REQUEST_TIMED_OUT.code());
+        assertThat(produceValues(0, 1, List.of(7))).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertThat(listeners.readValues()).containsExactly(0, 1);
     }
 
     @Test

@@ -151,7 +151,7 @@ final class KeyedSession implements ProducerSession {
                 epochStart + PartitionBatch.unwrapSequence(batch.getFirstSequence(), expectedSequence - epochStart);
         var digest = new BatchDigest(batch.getEventCount(), batch.computeChecksum());
         if (firstSequence < freeSequence) {
-            return tryRepeatBatch(batch, firstSequence, digest, permanentGap, abandoned);
+            return tryRepeatBatch(batch, firstSequence, digest, permanentGap, pipelineId, abandoned);
         }
         if (!progress.hasEpochEnded(batch.getProducerEpoch())) {
             if (matchInheritedEvents(batch, firstSequence) == Match.CONFLICT) {
@@ -161,7 +161,7 @@ final class KeyedSession implements ProducerSession {
                     || (permanentGap && reservedEnd == 0)
                     || tryAdvance(firstSequence, permanentGap)) {
                 progress.reserveBatch(firstSequence, digest, pipelineId);
-                return acknowledgeBatch(batch, storeBatch(batch, firstSequence, abandoned));
+                return acknowledgeBatch(batch, storeBatch(batch, firstSequence, pipelineId, abandoned));
             }
         }
         if (!permanentGap || !isIdle() || isRecovering() || mayHaveBeenSent(firstSequence)) {
@@ -176,8 +176,7 @@ final class KeyedSession implements ProducerSession {
     private @Nullable CompletableFuture<Void> tryRepeatBatch(
             ProducedBatch batch,
             long firstSequence,
-            BatchDigest digest,
-            boolean permanentGap,
+            BatchDigest digest, boolean permanentGap, long pipelineId,
             BooleanSupplier abandoned) {
         if (progress.isStoredUnverified(firstSequence, batch.getEventCount())) {
             return failedFuture(new UnverifiedRetryException(PartitionResult.UNKNOWN_OFFSET));
@@ -197,7 +196,7 @@ final class KeyedSession implements ProducerSession {
             return acknowledgeBatch(batch, lastResult);
         }
         return tryAdvance(firstSequence, permanentGap)
-                ? acknowledgeBatch(batch, storeBatch(batch, firstSequence, abandoned))
+                ? acknowledgeBatch(batch, storeBatch(batch, firstSequence, pipelineId, abandoned))
                 : null;
     }
 
@@ -289,7 +288,7 @@ final class KeyedSession implements ProducerSession {
     }
 
     /** The producer may renumber the records of an abandoned batch, so that one ends the session before they are sent. */
-    private CompletableFuture<Void> storeBatch(ProducedBatch batch, long firstSequence, BooleanSupplier abandoned) {
+    private CompletableFuture<Void> storeBatch(ProducedBatch batch, long firstSequence, long pipelineId, BooleanSupplier abandoned) {
         if (batch.getFirstSequence() == 0) {
             // A stalled segment must not collect epochs, and no other node may start a batch of an earlier one.
             lastDispatch = CompletableFuture.allOf(
@@ -299,7 +298,7 @@ final class KeyedSession implements ProducerSession {
         boolean stored = matchInheritedEvents(batch, firstSequence) == Match.STORED;
         nextSequence = endSequence;
         CompletableFuture<CompletableFuture<Void>> dispatch = CompletableFuture.allOf(
-                        lastDispatch, lease.coverBatch(endSequence, batch.getEventCount()))
+                        lastDispatch, lease.coverBatch(endSequence, batch.getEventCount(), pipelineId))
                 .thenApply(_ -> {
                     if (failed || abandoned.getAsBoolean()) {
                         failed = true;

@@ -37,8 +37,11 @@ final class ProducerLease {
  /** Whether the table may name a lease of this session. */
  private boolean unreleased;
 
-    /** It is due for renewal from {@code renewalSequence} on. */
-    private record Grant(long startNanos, long renewalSequence, long endSequence, CompletableFuture<Void> saved) {}
+    /**
+     * It is due for renewal from {@code renewalSequence} on. It covers one {@linkplain ProducePipeline pipeline}, since a producer that has had
+     * an error or reconnected may have used another node meanwhile.
+     */
+    private record Grant(long pipelineId, long startNanos, long renewalSequence, long endSequence, CompletableFuture<Void> saved) {}
 
     ProducerLease(EventLoop loop, ProducerProgress progress) {
         this.loop = loop;
@@ -74,18 +77,16 @@ final class ProducerLease {
     }
 
     /** Returns a future that completes when the batch that has just arrived may be sent. */
-    CompletableFuture<Void> coverBatch(long endSequence, int eventCount) {
+    CompletableFuture<Void> coverBatch(long endSequence, int eventCount, long pipelineId) {
         long nowNanos = loop.getNanos();
         Grant confirmed = confirmedGrant;
         Grant latest = latestGrant;
         eventCountSinceRenewal += eventCount;
-        if (latest == null
-                || nowNanos - latest.startNanos >= RENEWAL_INTERVAL_NANOS
+        if (latest == null || latest.pipelineId != pipelineId || nowNanos - latest.startNanos >= RENEWAL_INTERVAL_NANOS
                 || endSequence > latest.renewalSequence) {
-            latest = renewLease(nowNanos, endSequence, eventCount);
+            latest = renewLease(nowNanos, endSequence, eventCount, pipelineId);
         }
-        boolean covered = confirmed != null
-                && nowNanos - confirmed.startNanos < DURATION_NANOS
+        boolean covered = confirmed != null && confirmed.pipelineId == pipelineId && nowNanos - confirmed.startNanos < DURATION_NANOS
                 && endSequence <= confirmed.endSequence;
         return covered ? CompletableFuture.allOf() : latest.saved;
     }
@@ -138,12 +139,12 @@ final class ProducerLease {
     }
 
     /** Half of the unused sequences last for two renewal intervals at the present rate, or for two windows of batches. */
-    private Grant renewLease(long nowNanos, long endSequence, int eventCount) {
-        long unusedCount = Math.min(
+    private Grant renewLease(long nowNanos, long endSequence, int eventCount, long pipelineId) {
+ long unusedCount = Math.min(
                 4 * Math.max(eventCountSinceRenewal, (long) PartitionMessage.MAX_RECENT_BATCH_COUNT * eventCount),
                 MAX_UNUSED_SEQUENCE_COUNT);
         long leaseEndSequence = Math.max(endSequence + unusedCount, latestGrant == null ? 0 : latestGrant.endSequence);
-        var grant = new Grant(nowNanos, endSequence + unusedCount / 2, leaseEndSequence, new CompletableFuture<>());
+        var grant = new Grant(pipelineId, nowNanos, endSequence + unusedCount / 2, leaseEndSequence, new CompletableFuture<>());
         eventCountSinceRenewal = 0;
  unreleased = true;
         latestGrant = grant;
