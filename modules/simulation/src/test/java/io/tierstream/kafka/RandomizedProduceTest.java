@@ -22,9 +22,12 @@ class RandomizedProduceTest {
     private static final int ROUND_COUNT = 300;
     private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(2);
 
-    /** With seed 177, a listener has taken a gap for permanent that another one had filled under its lease. */
+    /**
+     * With seed 177, a listener has taken a gap for permanent that another one had filled under its lease. With 253, one whose update of
+     * the table was stalled has refused ten attempts at once.
+     */
     static LongStream listSeeds() {
-        return LongStream.concat(LongStream.range(0, Long.getLong("kafka.seeds", 20)), LongStream.of(177));
+        return LongStream.concat(LongStream.range(0, Long.getLong("kafka.seeds", 20)), LongStream.of(177, 253));
     }
 
     @ParameterizedTest

@@ -67,8 +67,8 @@ public final class KeyedProducer {
             if (result != null) {
                 return result;
             }
-            if (!session.isIdle()) {
-                return refuseBatch(batch);
+            if (!session.isIdle()) { // An immediate refusal would use up the attempts of a producer while the session is stalled.
+ return session.awaitEarlierBatches().exceptionally(_ -> null).thenCompose(_ -> refuseBatch(batch));
             }
         }
         // Another node may have advanced the progress.

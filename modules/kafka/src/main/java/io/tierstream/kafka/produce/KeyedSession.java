@@ -115,6 +115,11 @@ final class KeyedSession implements ProducerSession {
     }
 
     @Override
+    public CompletableFuture<Void> awaitEarlierBatches() {
+        return CompletableFuture.allOf(lastResult, lastDispatch);
+    }
+
+    @Override
     public boolean isThrottled() {
         return writer != null && writer.isThrottled();
     }

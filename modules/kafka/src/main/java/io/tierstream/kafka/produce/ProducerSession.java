@@ -20,6 +20,11 @@ sealed interface ProducerSession permits KeyedSession, KeyedWindow {
             long pipelineId,
             BooleanSupplier abandoned);
 
+    /** Returns a future that completes when the batches that can precede a gap have been answered. */
+    default CompletableFuture<Void> awaitEarlierBatches() {
+        return CompletableFuture.allOf();
+    }
+
     boolean hasFailed();
 
     /** Returns whether no batch is unanswered. */
