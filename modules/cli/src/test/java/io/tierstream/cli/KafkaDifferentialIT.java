@@ -1,9 +1,5 @@
 package io.tierstream.cli;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import io.tierstream.protocol.model.Priority;
-import io.tierstream.protocol.model.TopicOptions;
-import org.apache.kafka.clients.admin.NewPartitions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -14,8 +10,10 @@ import io.tierstream.cli.ProduceScript.Kind;
 import io.tierstream.cli.ProduceScript.Step;
 import io.tierstream.cli.bench.KafkaPeerLoader;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.TopicOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -32,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -83,7 +83,9 @@ class KafkaDifferentialIT {
         CLUSTER.getClient().getAdmin().scaleStream(topic, List.of(Bytes.ofUtf8("2"), Bytes.ofUtf8("4")), List.of());
 
         AdminScript.checkOffsets(KafkaClients.of(CLUSTER), topic);
-        KafkaClients.waitUntil("the truncation", () -> CLUSTER.getClient().getAdmin().describeStream(topic).startTime() != null);
+        KafkaClients.waitUntil(
+                "the truncation",
+                () -> CLUSTER.getClient().getAdmin().describeStream(topic).startTime() != null);
         assertThat(KafkaClients.readStream(CLUSTER.getClient(), topic))
                 .as("the last deleted record, whose append time a later one could have, and the retained one")
                 .extracting(event -> new String(event.value(), UTF_8))
@@ -95,7 +97,8 @@ class KafkaDifferentialIT {
     void refusesToAddPartitionsToAPartitionedStream() {
         CLUSTER.getClient().getAdmin().createStream("fixed", StreamConfig.DEFAULT.withPartitions(1), List.of());
         try (Admin admin = KafkaClients.of(CLUSTER).createAdmin()) {
-            assertThat(AdminScript.findError(admin.createPartitions(Map.of("fixed", NewPartitions.increaseTo(2))).all()))
+            assertThat(AdminScript.findError(admin.createPartitions(Map.of("fixed", NewPartitions.increaseTo(2)))
+                            .all()))
                     .isEqualTo(Errors.POLICY_VIOLATION);
         }
     }

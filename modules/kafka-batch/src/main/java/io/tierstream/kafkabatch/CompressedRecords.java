@@ -1,22 +1,24 @@
 package io.tierstream.kafkabatch;
 
-import org.apache.kafka.common.utils.internals.BufferSupplier;
-import java.nio.ByteBuffer;
-import org.apache.kafka.common.utils.internals.ByteUtils;
-import org.apache.kafka.common.utils.internals.CloseableIterator;
-import org.apache.kafka.common.record.internal.DefaultRecord;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import java.io.IOException;
 import java.io.InputStream;
-import org.apache.kafka.common.InvalidRecordException;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.common.record.TimestampType;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecord;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.apache.kafka.common.utils.internals.CloseableIterator;
+import org.jspecify.annotations.Nullable;
+
 /** Reads the records of a compressed batch as Kafka's streaming iterator does, but into one buffer. Each is valid until the next. */
 final class CompressedRecords implements CloseableIterator<Record> {
     private static final int MAX_LENGTH_BYTES = 5;
-    private static final ThreadLocal<ByteBuffer> RECORD_BUFFERS = ThreadLocal.withInitial(() -> ByteBuffer.allocate(32 << 10));
+    private static final ThreadLocal<ByteBuffer> RECORD_BUFFERS =
+            ThreadLocal.withInitial(() -> ByteBuffer.allocate(32 << 10));
 
     private final DefaultRecordBatch batch;
     private final InputStream input;
@@ -43,9 +45,11 @@ final class CompressedRecords implements CloseableIterator<Record> {
         try {
             ByteBuffer record = readRecord();
             if (--remainingCount == 0 && input.read() >= 0) {
-                throw new InvalidRecordException("a batch has bytes after its %d records".formatted(batch.countOrNull()));
+                throw new InvalidRecordException(
+                        "a batch has bytes after its %d records".formatted(batch.countOrNull()));
             }
-            return DefaultRecord.readFrom(record, batch.baseOffset(), batch.baseTimestamp(), batch.baseSequence(), logAppendTime);
+            return DefaultRecord.readFrom(
+                    record, batch.baseOffset(), batch.baseTimestamp(), batch.baseSequence(), logAppendTime);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -63,9 +67,12 @@ final class CompressedRecords implements CloseableIterator<Record> {
     private ByteBuffer readRecord() throws IOException {
         int length = ByteUtils.readVarint(input);
         if (length < 0 || length > maxRecordBytes) {
-            throw new InvalidRecordException("record length=%d is outside the range [0, %d]".formatted(length, maxRecordBytes));
+            throw new InvalidRecordException(
+                    "record length=%d is outside the range [0, %d]".formatted(length, maxRecordBytes));
         }
-        ByteBuffer record = MAX_LENGTH_BYTES + length <= sharedBuffer.capacity() ? sharedBuffer.clear() : ByteBuffer.allocate(MAX_LENGTH_BYTES + length);
+        ByteBuffer record = MAX_LENGTH_BYTES + length <= sharedBuffer.capacity()
+                ? sharedBuffer.clear()
+                : ByteBuffer.allocate(MAX_LENGTH_BYTES + length);
         ByteUtils.writeVarint(length, record);
         int readLength = input.readNBytes(record.array(), record.position(), length);
         return record.limit(record.position() + readLength).position(0);

@@ -141,7 +141,9 @@ public final class KafkaBatches {
         }
         // A Kafka record can be slightly longer than its event.
         int maxRecordBytes = Math.min(2 * maxBytes, Limits.MAX_APPEND_REQUEST_BYTES);
-        return batch.isCompressed() ? new CompressedRecords(batch, BUFFERS.get(), maxRecordBytes) : batch.streamingIterator(BUFFERS.get(), maxRecordBytes);
+        return batch.isCompressed()
+                ? new CompressedRecords(batch, BUFFERS.get(), maxRecordBytes)
+                : batch.streamingIterator(BUFFERS.get(), maxRecordBytes);
     }
 
     /** Kafka's decoder replaces bytes that are not UTF-8 with U+FFFD, which changes the length of the record. */

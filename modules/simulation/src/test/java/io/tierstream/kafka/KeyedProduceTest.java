@@ -145,9 +145,9 @@ class KeyedProduceTest {
     void answersAReservedBatchBehindAPermanentGap() {
         assertThat(listeners.awaitResult(listeners.sendBatch(0, 0, 0, List.of(0))))
                 .isEqualTo(Errors.NONE);
- listeners.world.runFor(Duration.ofSeconds(3)); // Without a lease, both batches wait for the table.
- var pipeline = new ProducePipeline(new SplittableRandom(1));
- pipeline.close();
+        listeners.world.runFor(Duration.ofSeconds(3)); // Without a lease, both batches wait for the table.
+        var pipeline = new ProducePipeline(new SplittableRandom(1));
+        pipeline.close();
         List.of(1, 2).forEach(sequence -> {
             var _ = listeners.sendRequest(
                     0, pipeline, listeners.createProduceRequest(0, 0, sequence, List.of(sequence)));

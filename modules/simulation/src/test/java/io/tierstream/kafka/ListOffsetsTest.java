@@ -1,12 +1,11 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.backend.ClientKind;
-import java.util.stream.Stream;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.ClientKind;
 import io.tierstream.kafka.fetch.OffsetQueries;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.testkit.ExpectedFailure;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -77,7 +77,7 @@ class ListOffsetsTest {
     @Test
     @ExpectedFailure(bug = "earliest-offset-needs-object-store", message = "the earliest offset")
     void listsAStartWithinTieredEventsWithoutTheBucket() {
- truncateWithinASliceAndStopTheBucket();
+        truncateWithinASliceAndStopTheBucket();
 
         assertThat(listOffsets(List.of(0), ListOffsetsRequest.EARLIEST_TIMESTAMP)
                         .getFirst()
@@ -91,15 +91,18 @@ class ListOffsetsTest {
         listeners.awaitResult(listeners.admin.createStream("other", StreamConfig.DEFAULT.withPartitions(1), List.of()));
         truncateWithinASliceAndStopTheBucket();
         var partitions = List.of(new ListOffsetsPartition().setTimestamp(ListOffsetsRequest.EARLIEST_TIMESTAMP));
-        var request = new ListOffsetsRequestData().setTopics(Stream.of(TOPIC, "other")
-                .map(name -> new ListOffsetsTopic().setName(name).setPartitions(partitions))
-                .toList());
+        var request = new ListOffsetsRequestData()
+                .setTopics(Stream.of(TOPIC, "other")
+                        .map(name -> new ListOffsetsTopic().setName(name).setPartitions(partitions))
+                        .toList());
 
-        var response = listeners.callListener(0, backend -> new OffsetQueries(backend).listOffsets(request, ClientKind.JAVA));
+        var response =
+                listeners.callListener(0, backend -> new OffsetQueries(backend).listOffsets(request, ClientKind.JAVA));
         listeners.world.runUntil(response::isDone, Duration.ofSeconds(2));
 
         assertThat(response.join().topics())
-                .extracting(topic -> Errors.forCode(topic.partitions().getFirst().errorCode()))
+                .extracting(
+                        topic -> Errors.forCode(topic.partitions().getFirst().errorCode()))
                 .containsExactly(Errors.NOT_LEADER_OR_FOLLOWER, Errors.NONE);
     }
 

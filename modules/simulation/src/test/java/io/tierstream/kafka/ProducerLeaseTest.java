@@ -1,7 +1,5 @@
 package io.tierstream.kafka;
 
-import io.tierstream.kafka.produce.ProducePipeline;
-import java.util.SplittableRandom;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.apache.kafka.common.protocol.Errors.DUPLICATE_SEQUENCE_NUMBER;
 import static org.apache.kafka.common.protocol.Errors.NONE;
@@ -10,15 +8,16 @@ import static org.apache.kafka.common.protocol.Errors.REQUEST_TIMED_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.partition.TableHandle;
+import io.tierstream.kafka.produce.ProducePipeline;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.TableMessage.Table;
-import io.tierstream.protocol.message.TableMessage.TableEntry;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -107,7 +106,8 @@ class ProducerLeaseTest {
         produceValues(0, 0, List.of(0));
         produceValues(1, 1, List.of(1));
 
-        var response = listeners.sendRequest(0, new ProducePipeline(new SplittableRandom(9)), listeners.createProduceRequest(0, 0, 1, List.of(7)));
+        var response = listeners.sendRequest(
+                0, new ProducePipeline(new SplittableRandom(9)), listeners.createProduceRequest(0, 0, 1, List.of(7)));
 
         assertThat(listeners.awaitResult(response).errorCode()).isEqualTo(REQUEST_TIMED_OUT.code());
         assertThat(produceValues(0, 1, List.of(7))).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
@@ -142,7 +142,8 @@ class ProducerLeaseTest {
     void endsTheEpochAtAGapWithinTheLeasesOfRunningListeners() {
         IntStream.range(0, 3).forEach(index -> produceBatch(index, index));
 
-        assertThat(retryBatch(2, 4)).containsExactly(REQUEST_TIMED_OUT, REQUEST_TIMED_OUT, OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertThat(retryBatch(2, 4))
+                .containsExactly(REQUEST_TIMED_OUT, REQUEST_TIMED_OUT, OUT_OF_ORDER_SEQUENCE_NUMBER);
 
         assertThat(listeners.readValues()).containsExactlyInAnyOrderElementsOf(createValues(0, 3 * BATCH_SIZE));
     }

@@ -1,6 +1,5 @@
 package io.tierstream.client.admin;
 
-import io.tierstream.protocol.model.Topic;
 import io.tierstream.client.Admin;
 import io.tierstream.client.RestoreResult;
 import io.tierstream.client.StreamDescription;
@@ -54,6 +53,7 @@ import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import java.time.Duration;
@@ -206,9 +206,13 @@ public final class AdminOperations {
     private void truncateDeletedRecords(Layout layout) {
         StreamInfo stream = layout.stream();
         List<Topic.Deletion> deletions = stream.getTopic().deletions();
-        long beforeMicros = deletions.stream().mapToLong(Topic.Deletion::minAppendTimeMicros).min().orElse(0);
+        long beforeMicros = deletions.stream()
+                .mapToLong(Topic.Deletion::minAppendTimeMicros)
+                .min()
+                .orElse(0);
         if (deletions.size() == stream.countPartitions() && beforeMicros > Math.max(layout.startTimeMicros(), 0)) {
-            var unused = cluster.callController(new TruncateStream(stream.name(), stream.streamId(), beforeMicros), Success.class);
+            var unused = cluster.callController(
+                    new TruncateStream(stream.name(), stream.streamId(), beforeMicros), Success.class);
         }
     }
 
@@ -253,7 +257,8 @@ public final class AdminOperations {
     public CompletableFuture<Void> deleteStream(StreamInfo stream) {
         return getLayoutForChange(stream.name())
                 .thenCompose(layout -> removeEvents(
-                        StreamStarts.checkSameStream(stream, layout), new DeleteStream(stream.name(), stream.streamId())));
+                        StreamStarts.checkSameStream(stream, layout),
+                        new DeleteStream(stream.name(), stream.streamId())));
     }
 
     public CompletableFuture<List<StreamInfo>> listStreams() {

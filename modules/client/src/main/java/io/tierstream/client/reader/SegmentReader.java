@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentReader {
     /** The segment reads ahead within the budget of its reader. */
- public static final long SHARED_CREDIT = -1;
+    public static final long SHARED_CREDIT = -1;
 
- private static final long MIN_WINDOW_BYTES = 1 << 10;
+    private static final long MIN_WINDOW_BYTES = 1 << 10;
     private static final long MAX_WINDOW_BYTES = 8 << 20;
 
     private final ClusterClient cluster;

@@ -127,9 +127,9 @@ final class SlicePipeline {
         long requestedOffset;
 
         /** The decoded size of {@code reads}. */
- long pendingBytes;
+        long pendingBytes;
 
- boolean firstSliceDelivered;
+        boolean firstSliceDelivered;
         boolean abandoned;
 
         Run(SegmentCursor cursor, List<Slice> slices) {
@@ -142,10 +142,11 @@ final class SlicePipeline {
     /** A requested slice. When it is complete, exactly one of {@code result} and {@code failure} is set. */
     private static final class Read {
         final Slice slice;
- long reservedBytes;
+        long reservedBytes;
 
- /** Whether the credit of its segment has admitted it, instead of the budget. */
- boolean credited;
+        /** Whether the credit of its segment has admitted it, instead of the budget. */
+        boolean credited;
+
         SliceDecoder.@Nullable Result result;
 
         @Nullable
@@ -202,7 +203,7 @@ final class SlicePipeline {
         }
         closed = true;
         runsByTime.clear();
- suspendedRuns.clear();
+        suspendedRuns.clear();
         decodableReads.clear();
         fetcher.close();
     }
@@ -219,8 +220,8 @@ final class SlicePipeline {
     }
 
     private void advanceReads() {
- runsByTime.addAll(suspendedRuns);
- suspendedRuns.clear();
+        runsByTime.addAll(suspendedRuns);
+        suspendedRuns.clear();
         requestSlices();
         startDecoding();
         requestSlices();
@@ -235,7 +236,8 @@ final class SlicePipeline {
 
     /** A third of the budget is left for decoded events. */
     private boolean mayStartFetch(Slice slice) {
-        return mayRequestObject(slice) && reservedBytes + slice.byteLength() <= budgetBytes
+        return mayRequestObject(slice)
+                && reservedBytes + slice.byteLength() <= budgetBytes
                 && undecodedBytes + slice.byteLength() <= budgetBytes - budgetBytes / 3;
     }
 
@@ -271,8 +273,8 @@ final class SlicePipeline {
                 runsByTime.add(run);
             }
             run.reads.add(read);
- run.pendingBytes += estimateBytes(slice);
- read.credited = credited;
+            run.pendingBytes += estimateBytes(slice);
+            read.credited = credited;
             if (overBudget) {
                 fetchOverdraft.addRead(read, read.slice.byteLength());
             }
@@ -336,8 +338,9 @@ final class SlicePipeline {
             Undecoded next = decodableReads.first();
             Read read = next.read();
             long decodedBytes = (long) (estimateBytes(read.slice) * next.fetch().getFetchedFraction());
-            boolean overBudget =
-                    !read.credited && reservedBytes > undecodedBytes && reservedBytes - read.reservedBytes + decodedBytes > budgetBytes;
+            boolean overBudget = !read.credited
+                    && reservedBytes > undecodedBytes
+                    && reservedBytes - read.reservedBytes + decodedBytes > budgetBytes;
             if (overBudget && !decodingOverdraft.admits(next.run(), read.slice, decodedBytes)) {
                 break;
             }
@@ -405,7 +408,7 @@ final class SlicePipeline {
     private void deliverReads(Run run) {
         while (!closed && !run.reads.isEmpty() && run.reads.element().isComplete()) {
             Read read = run.reads.remove();
- run.pendingBytes -= estimateBytes(read.slice);
+            run.pendingBytes -= estimateBytes(read.slice);
             if (run.abandoned || run.cursor.isAtEnd()) {
                 resizeReservation(read, 0);
             } else {

@@ -11,7 +11,7 @@ import java.util.function.LongConsumer;
  */
 public final class EventLeases {
     private final Deque<Lease> leases = new ArrayDeque<>();
- private Runnable releaseListener = () -> {};
+    private Runnable releaseListener = () -> {};
 
     /** A batch whose events have gone to several partitions. Its reader gets the credit back when all of them have returned it. */
     public static final class SharedBatch {

@@ -15,7 +15,7 @@ public interface PartitionListener {
     void onProgress(long nextOffset);
 
     /** Returns the size of the events that wait for the listener's consumer. */
- long getBacklogBytes();
+    long getBacklogBytes();
 
     /** The reader has stopped. Unless {@code attributed}, the cause may be another partition of its feed. */
     void onFailure(TierstreamException error, boolean attributed);

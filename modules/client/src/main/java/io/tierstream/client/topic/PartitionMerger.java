@@ -1,11 +1,11 @@
 package io.tierstream.client.topic;
 
-import io.tierstream.client.reader.SegmentReader;
 import static java.util.Objects.requireNonNull;
 
 import io.tierstream.client.Event;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.reader.SegmentReader;
 import io.tierstream.protocol.event.Header;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.model.ErrorCode;
@@ -43,9 +43,9 @@ public final class PartitionMerger implements SegmentFeed.Sink {
     private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
 
     /** About what one fetch takes from a partition. */
- private static final long FETCH_BYTES = 1 << 20;
+    private static final long FETCH_BYTES = 1 << 20;
 
- private static final int EVENT_OVERHEAD_BYTES = 96;
+    private static final int EVENT_OVERHEAD_BYTES = 96;
     private static final int HEADER_OVERHEAD_BYTES = 64;
 
     private final RangePartition partition;
@@ -130,7 +130,7 @@ public final class PartitionMerger implements SegmentFeed.Sink {
         this.startOffset = startOffset;
         this.numbering = cut.numbering();
         this.frontier = startSegments(cut);
- listener.getLeases().setReleaseListener(feed::resumeSlices);
+        listener.getLeases().setReleaseListener(feed::resumeSlices);
     }
 
     /** Stops reading. The listener receives no further callback, and releases its leases. */

@@ -114,7 +114,7 @@ public final class TimestampScan implements PartitionListener {
 
     @Override
     public long getBacklogBytes() {
- return 0;
+        return 0;
     }
 
     @Override

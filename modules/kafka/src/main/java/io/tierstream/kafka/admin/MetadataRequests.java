@@ -1,9 +1,5 @@
 package io.tierstream.kafka.admin;
 
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.common.message.DescribeClusterRequestData;
-import org.apache.kafka.common.message.DescribeClusterResponseData;
-import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.admin.AdminOperations;
@@ -16,8 +12,6 @@ import io.tierstream.kafka.backend.KafkaErrors;
 import io.tierstream.kafka.backend.LeaderEpochs;
 import io.tierstream.kafka.backend.SharedQuery;
 import io.tierstream.protocol.model.NodeInfo;
-import io.tierstream.protocol.model.Partitions;
-import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.rpc.ChangeGuard;
@@ -28,9 +22,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -41,12 +37,13 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePart
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.jspecify.annotations.Nullable;
 
 /** Serves Metadata, DescribeCluster and FindCoordinator.  */
 public record MetadataRequests(Backend backend) {
     private static final int MAX_TOPIC_COUNT = 10_000;
     private static final short FIRST_VERSION_WITH_RELIABLE_EPOCHS = 9;
- private static final short FIRST_VERSION_WITH_ID_LOOKUPS = 12;
+    private static final short FIRST_VERSION_WITH_ID_LOOKUPS = 12;
 
     /** The optional fields of a response. Requests for all topics share a response only if these are equal. */
     public record Fields(boolean epochs, boolean clusterOperations, boolean topicOperations) {}
@@ -59,7 +56,9 @@ public record MetadataRequests(Backend backend) {
             throw Errors.INVALID_REQUEST.exception("topic count=%d exceeds the limit of %d"
                     .formatted(request.topics().size(), MAX_TOPIC_COUNT));
         }
-        if (version < FIRST_VERSION_WITH_ID_LOOKUPS && request.topics() != null && request.topics().stream().anyMatch(MetadataRequests::isRequestedById)) {
+        if (version < FIRST_VERSION_WITH_ID_LOOKUPS
+                && request.topics() != null
+                && request.topics().stream().anyMatch(MetadataRequests::isRequestedById)) {
             throw Errors.INVALID_REQUEST.exception("version=%d must request a topic by its name".formatted(version));
         }
         boolean withEpochs = clientKind == ClientKind.JAVA && version >= FIRST_VERSION_WITH_RELIABLE_EPOCHS;
@@ -88,8 +87,8 @@ public record MetadataRequests(Backend backend) {
                                 .map(stream -> describeStream(stream, brokers, withEpochs))
                                 .toList()))
                 : describeRequestedTopics(request, brokers, withEpochs);
- return topics.thenApply(results -> {
- checkJoined(brokers);
+        return topics.thenApply(results -> {
+            checkJoined(brokers);
             var response = new MetadataResponseData()
                     .setClusterId(brokers.view().clusterId())
                     .setControllerId(brokers.chooseBroker(0));
@@ -104,8 +103,10 @@ public record MetadataRequests(Backend backend) {
                 response.setClusterAuthorizedOperations(AuthorizedOperations.encodeForCluster(backend.getTokenInfo()));
             }
             if (request.includeTopicAuthorizedOperations()) {
-                results.stream().filter(topic -> topic.name() != null).forEach(topic -> topic.setTopicAuthorizedOperations(
-                        AuthorizedOperations.encodeForTopic(backend.getTokenInfo(), topic.name())));
+                results.stream()
+                        .filter(topic -> topic.name() != null)
+                        .forEach(topic -> topic.setTopicAuthorizedOperations(
+                                AuthorizedOperations.encodeForTopic(backend.getTokenInfo(), topic.name())));
             }
             response.topics().addAll(results);
             return response;
@@ -142,11 +143,15 @@ public record MetadataRequests(Backend backend) {
 
     private CompletableFuture<MetadataResponseTopic> describeTopicWithId(
             Uuid id, @Nullable StreamInfo stream, Brokers brokers, boolean withEpochs) {
-        var unknown = new MetadataResponseTopic().setName(null).setTopicId(id).setErrorCode(Errors.UNKNOWN_TOPIC_ID.code());
+        var unknown =
+                new MetadataResponseTopic().setName(null).setTopicId(id).setErrorCode(Errors.UNKNOWN_TOPIC_ID.code());
         return stream == null
                 ? completedFuture(unknown)
                 : describeStream(stream, brokers, withEpochs)
-                        .thenApply(topic -> topic.errorCode() != Errors.NONE.code() || topic.topicId().equals(id) ? topic.setTopicId(id) : unknown);
+                        .thenApply(topic -> topic.errorCode() != Errors.NONE.code()
+                                        || topic.topicId().equals(id)
+                                ? topic.setTopicId(id)
+                                : unknown);
     }
 
     public CompletableFuture<DescribeClusterResponseData> describeBrokers(DescribeClusterRequestData request) {
@@ -155,13 +160,16 @@ public record MetadataRequests(Backend backend) {
             var response = new DescribeClusterResponseData()
                     .setClusterId(brokers.view().clusterId())
                     .setControllerId(brokers.chooseBroker(0));
-            brokers.nodes().forEach(node -> response.brokers().add(new DescribeClusterBroker()
-                    .setBrokerId(node.nodeId())
-                    .setHost(node.address().host())
-                    .setPort(node.kafkaPort())
-                    .setRack(node.zone())));
+            brokers.nodes()
+                    .forEach(node -> response.brokers()
+                            .add(new DescribeClusterBroker()
+                                    .setBrokerId(node.nodeId())
+                                    .setHost(node.address().host())
+                                    .setPort(node.kafkaPort())
+                                    .setRack(node.zone())));
             return request.includeClusterAuthorizedOperations()
-                    ? response.setClusterAuthorizedOperations(AuthorizedOperations.encodeForCluster(backend.getTokenInfo()))
+                    ? response.setClusterAuthorizedOperations(
+                            AuthorizedOperations.encodeForCluster(backend.getTokenInfo()))
                     : response;
         });
     }
@@ -172,7 +180,8 @@ public record MetadataRequests(Backend backend) {
         }
     }
 
-    public CompletableFuture<FindCoordinatorResponseData> findCoordinator(FindCoordinatorRequestData request, ClientKind clientKind) {
+    public CompletableFuture<FindCoordinatorResponseData> findCoordinator(
+            FindCoordinatorRequestData request, ClientKind clientKind) {
         return backend.getPeerProbe()
                 .selectBrokers()
                 .thenApply(brokers -> describeCoordinator(request, clientKind, brokers));
@@ -212,8 +221,6 @@ public record MetadataRequests(Backend backend) {
                 .thenCompose(name -> describeTopic(name, brokers, withEpochs));
     }
 
-    
-
     private CompletableFuture<MetadataResponseTopic> describeStream(
             StreamInfo stream, Brokers brokers, boolean withEpochs) {
         return stream.config().isPartitioned()
@@ -243,12 +250,10 @@ public record MetadataRequests(Backend backend) {
             StreamInfo stream, List<SegmentInfo> segments, Brokers brokers, boolean withEpochs) {
         int partitionCount = stream.countPartitions();
         int leaderEpoch = withEpochs ? LeaderEpochs.computeEpoch(stream.streamId()) : LeaderEpochs.NONE;
-        
+
         // A new topic id lets a client accept fewer partitions, and the lower epoch of a cluster which has replaced its
         // own.
-        var topic = new MetadataResponseTopic()
-                .setName(stream.name())
-                .setTopicId(TopicIds.getId(stream));
+        var topic = new MetadataResponseTopic().setName(stream.name()).setTopicId(TopicIds.getId(stream));
         return topic.setPartitions(new AbstractList<>() {
             @Override
             public int size() {

@@ -1,34 +1,38 @@
 package io.tierstream.kafka.admin;
 
-import io.tierstream.client.admin.AdminOperations;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.protocol.rpc.ChangeGuard;
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.protocol.Errors;
-import io.tierstream.client.cluster.Futures;
-import java.util.stream.IntStream;
-import io.tierstream.kafka.backend.KafkaErrors;
-import io.tierstream.protocol.message.ControllerMessage.Layout;
-import java.util.List;
-import io.tierstream.kafka.fetch.OffsetQueries;
-import io.tierstream.protocol.model.Topic;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tierstream.client.admin.AdminOperations;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.KafkaErrors;
+import io.tierstream.kafka.fetch.OffsetQueries;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.model.Topic.Deletion;
+import io.tierstream.protocol.rpc.ChangeGuard;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
+import org.apache.kafka.common.protocol.Errors;
 
 /** Serves DeleteRecords, with one change of the stream for each topic. */
 public record RecordDeletions(Backend backend) {
     private static final long UNKNOWN_START_OFFSET = -1;
 
-    public CompletableFuture<DeleteRecordsResponseData> deleteRecords(DeleteRecordsRequestData request, ChangeGuard guard) {
+    public CompletableFuture<DeleteRecordsResponseData> deleteRecords(
+            DeleteRecordsRequestData request, ChangeGuard guard) {
         var admin = new AdminOperations(backend.getCluster(), guard);
         var queries = new OffsetQueries(backend);
-        return Futures.collectResults(request.topics().stream().map(topic -> deleteFromTopic(topic, admin, queries)).toList())
+        return Futures.collectResults(request.topics().stream()
+                        .map(topic -> deleteFromTopic(topic, admin, queries))
+                        .toList())
                 .thenApply(results -> {
                     var response = new DeleteRecordsResponseData();
                     response.topics().addAll(results);
@@ -55,7 +59,9 @@ public record RecordDeletions(Backend backend) {
                     return raised.isEmpty() ? completedFuture(current) : admin.deleteRecords(current.stream(), raised);
                 }));
         return Futures.collectResults(IntStream.range(0, deletions.size())
-                        .mapToObj(index -> describeDeletion(topic.partitions().get(index).partitionIndex(), deletions.get(index).thenCompose(_ -> changed)))
+                        .mapToObj(index -> describeDeletion(
+                                topic.partitions().get(index).partitionIndex(),
+                                deletions.get(index).thenCompose(_ -> changed)))
                         .toList())
                 .thenApply(results -> {
                     var result = new DeleteRecordsTopicResult().setName(topic.name());
@@ -64,17 +70,24 @@ public record RecordDeletions(Backend backend) {
                 });
     }
 
-    private static CompletableFuture<Deletion> planDeletion(Layout layout, DeleteRecordsPartition partition, OffsetQueries queries) {
+    private static CompletableFuture<Deletion> planDeletion(
+            Layout layout, DeleteRecordsPartition partition, OffsetQueries queries) {
         if (!TopicSettings.of(layout.stream()).isExpiring()) {
-            throw Errors.POLICY_VIOLATION.exception("the cleanup.policy of topic='%s' lacks delete".formatted(layout.stream().name()));
+            throw Errors.POLICY_VIOLATION.exception("the cleanup.policy of topic='%s' lacks delete"
+                    .formatted(layout.stream().name()));
         }
         return queries.planDeletion(layout, partition.partitionIndex(), partition.offset());
     }
 
-    private static CompletableFuture<DeleteRecordsPartitionResult> describeDeletion(int partition, CompletableFuture<Layout> changed) {
+    private static CompletableFuture<DeleteRecordsPartitionResult> describeDeletion(
+            int partition, CompletableFuture<Layout> changed) {
         return changed.handle((layout, error) -> new DeleteRecordsPartitionResult()
                 .setPartitionIndex(partition)
-                .setLowWatermark(error == null ? layout.stream().getTopic().getStartOffset(partition) : UNKNOWN_START_OFFSET)
-                .setErrorCode(error == null ? Errors.NONE.code() : KafkaErrors.convertTopicError(error).error().code()));
+                .setLowWatermark(
+                        error == null ? layout.stream().getTopic().getStartOffset(partition) : UNKNOWN_START_OFFSET)
+                .setErrorCode(
+                        error == null
+                                ? Errors.NONE.code()
+                                : KafkaErrors.convertTopicError(error).error().code()));
     }
 }

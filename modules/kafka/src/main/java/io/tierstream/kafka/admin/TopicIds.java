@@ -2,32 +2,37 @@ package io.tierstream.kafka.admin;
 
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.kafka.backend.Backend;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
 import io.tierstream.protocol.model.PrefixTopic;
-import java.util.stream.Stream;
 import io.tierstream.protocol.model.StreamInfo;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
+
 /** The ids by which Kafka clients tell a topic from an earlier one with its name. */
 final class TopicIds {
     private TopicIds() {}
 
     static Uuid getId(StreamInfo stream) {
         PrefixTopic prefixTopic = stream.findOwnPrefixTopic();
-        int topicNumber = prefixTopic == null ? 0 : 1 + stream.getTopic().prefixTopics().indexOf(prefixTopic);
+        int topicNumber =
+                prefixTopic == null ? 0 : 1 + stream.getTopic().prefixTopics().indexOf(prefixTopic);
         return new Uuid(stream.streamId(), stream.nonce() + topicNumber);
     }
 
     /** Returns {@code stream} and its prefix topics. */
     static Stream<StreamInfo> listTopics(StreamInfo stream) {
-        return Stream.concat(Stream.of(stream), stream.getTopic().prefixTopics().stream().map(stream::asPrefixTopic));
+        return Stream.concat(
+                Stream.of(stream), stream.getTopic().prefixTopics().stream().map(stream::asPrefixTopic));
     }
 
     /** Returns the topics that the backend's token may list. */
     static CompletableFuture<Map<Uuid, StreamInfo>> listStreams(Backend backend) {
         return new AdminOperations(backend.getCluster())
                 .listStreams()
-                .thenApply(streams -> streams.stream().flatMap(TopicIds::listTopics).collect(Collectors.toMap(TopicIds::getId, stream -> stream)));
+                .thenApply(streams -> streams.stream()
+                        .flatMap(TopicIds::listTopics)
+                        .collect(Collectors.toMap(TopicIds::getId, stream -> stream)));
     }
 }

@@ -1,43 +1,43 @@
 package io.tierstream.kafka.admin;
 
-import io.tierstream.protocol.message.ControllerMessage.Layout;
-import java.util.Map;
-import java.util.stream.Stream;
-import io.tierstream.protocol.model.StreamInfo;
-import io.tierstream.client.StreamUpdate;
-import org.apache.kafka.common.Uuid;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import org.apache.kafka.common.message.CreatePartitionsRequestData;
-import org.apache.kafka.common.message.CreatePartitionsResponseData;
-import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
-import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
-import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
-import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.kafka.backend.Backend;
 import io.tierstream.kafka.backend.KafkaErrors;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import io.tierstream.protocol.runtime.Completions;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResultCollection;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
@@ -56,14 +56,19 @@ public record TopicRequests(Backend backend) {
                 .thenApply(results -> response.setTopics(new CreatableTopicResultCollection(results)));
     }
 
-    private CompletableFuture<CreatableTopicResult> describeCreation(CreatableTopic topic, boolean validateOnly, ChangeGuard guard) {
+    private CompletableFuture<CreatableTopicResult> describeCreation(
+            CreatableTopic topic, boolean validateOnly, ChangeGuard guard) {
         var result = new CreatableTopicResult().setName(topic.name());
-        return convertOutcome(createTopic(topic, validateOnly, guard).thenAccept(stream -> result.setTopicId(TopicIds.getId(stream))
-                        .setNumPartitions(stream.countPartitions())
-                        .setReplicationFactor((short) 1)
-                        .setConfigs(ConfigRequests.describeTopic(stream).values().stream()
-                                .map(entry -> new CreatableTopicConfigs().setName(entry.name()).setValue(entry.value()).setConfigSource(entry.configSource()))
-                                .toList())))
+        return convertOutcome(createTopic(topic, validateOnly, guard)
+                        .thenAccept(stream -> result.setTopicId(TopicIds.getId(stream))
+                                .setNumPartitions(stream.countPartitions())
+                                .setReplicationFactor((short) 1)
+                                .setConfigs(ConfigRequests.describeTopic(stream).values().stream()
+                                        .map(entry -> new CreatableTopicConfigs()
+                                                .setName(entry.name())
+                                                .setValue(entry.value())
+                                                .setConfigSource(entry.configSource()))
+                                        .toList())))
                 .thenApply(error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }
 
@@ -71,26 +76,34 @@ public record TopicRequests(Backend backend) {
             DeleteTopicsRequestData request, ChangeGuard guard) {
         var admin = new AdminOperations(backend.getCluster(), new TopicChangeGuard(guard));
         List<DeleteTopicState> topics = Stream.concat(
-                        request.topicNames().stream().map(name -> new DeleteTopicState().setName(name)), request.topics().stream())
+                        request.topicNames().stream().map(name -> new DeleteTopicState().setName(name)),
+                        request.topics().stream())
                 .distinct()
                 .toList();
         CompletableFuture<Map<Uuid, StreamInfo>> streams = topics.stream().allMatch(topic -> topic.name() != null)
                 ? completedFuture(Map.of())
                 : TopicIds.listStreams(backend);
-        return Futures.collectResults(topics.stream().map(topic -> deleteTopic(topic, streams, admin)).toList())
+        return Futures.collectResults(topics.stream()
+                        .map(topic -> deleteTopic(topic, streams, admin))
+                        .toList())
                 .thenApply(results ->
                         new DeleteTopicsResponseData().setResponses(new DeletableTopicResultCollection(results)));
     }
 
-    public CompletableFuture<CreatePartitionsResponseData> createPartitions(CreatePartitionsRequestData request, ChangeGuard guard) {
+    public CompletableFuture<CreatePartitionsResponseData> createPartitions(
+            CreatePartitionsRequestData request, ChangeGuard guard) {
         var admin = new AdminOperations(backend.getCluster(), new TopicChangeGuard(guard));
         return Futures.collectResults(request.topics().stream()
-                        .map(topic -> convertOutcome(admin.getLayout(topic.name()).thenCompose(layout -> {
-                                    TopicOptions partitions = parsePartitions(topic, layout);
-                                    return request.validateOnly()
-                                            ? completedFuture(layout)
-                                            : admin.updateStream(topic.name(), new StreamUpdate(null, null, null), partitions);
-                                }))
+                        .map(topic -> convertOutcome(admin.getLayout(topic.name())
+                                        .thenCompose(layout -> {
+                                            TopicOptions partitions = parsePartitions(topic, layout);
+                                            return request.validateOnly()
+                                                    ? completedFuture(layout)
+                                                    : admin.updateStream(
+                                                            topic.name(),
+                                                            new StreamUpdate(null, null, null),
+                                                            partitions);
+                                        }))
                                 .thenApply(error -> new CreatePartitionsTopicResult()
                                         .setName(topic.name())
                                         .setErrorCode(error.error().code())
@@ -109,10 +122,13 @@ public record TopicRequests(Backend backend) {
             throw createAssignmentException();
         }
         if (stream.config().isPartitioned()) {
-            throw Errors.POLICY_VIOLATION.exception(("topic='%s' has routing=PARTITIONED, whose keys would lose their order in other"
-                            + " partitions; a stream with routing=HASHED can get more").formatted(topic.name()));
+            throw Errors.POLICY_VIOLATION.exception(
+                    ("topic='%s' has routing=PARTITIONED, whose keys would lose their order in other"
+                                    + " partitions; a stream with routing=HASHED can get more")
+                            .formatted(topic.name()));
         }
-        TopicOptions partitions = TopicOptions.ofPartitionCount(topic.count()).divideSegments(stream.config().routing(), layout.segments());
+        TopicOptions partitions = TopicOptions.ofPartitionCount(topic.count())
+                .divideSegments(stream.config().routing(), layout.segments());
         var _ = partitions.changeTopic(stream.config().routing(), stream.getTopic()); // Checks the limits.
         return partitions;
     }
@@ -172,7 +188,7 @@ public record TopicRequests(Backend backend) {
 
     static StreamConfig parseConfig(CreatableTopic topic, int defaultPartitionCount) {
         if (!topic.assignments().isEmpty()) {
- throw createAssignmentException();
+            throw createAssignmentException();
         }
         int partitionCount = topic.numPartitions() == -1 ? defaultPartitionCount : topic.numPartitions();
         if (partitionCount < 1 || partitionCount > Partitions.MAX_COUNT) {

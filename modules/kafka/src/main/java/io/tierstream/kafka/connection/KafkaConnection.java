@@ -1,9 +1,5 @@
 package io.tierstream.kafka.connection;
 
-import io.tierstream.kafka.admin.RecordDeletions;
-import org.apache.kafka.common.message.CreatePartitionsRequestData;
-import org.apache.kafka.common.message.DeleteRecordsRequestData;
-import org.apache.kafka.common.message.DescribeClusterRequestData;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -20,6 +16,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.tierstream.kafka.admin.ConfigRequests;
 import io.tierstream.kafka.admin.MetadataRequests;
+import io.tierstream.kafka.admin.RecordDeletions;
 import io.tierstream.kafka.admin.TopicRequests;
 import io.tierstream.kafka.backend.Backend;
 import io.tierstream.kafka.backend.ClientKind;
@@ -57,8 +54,11 @@ import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -552,7 +552,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 new MetadataRequests(getBackend()).findCoordinator(data, clientKind);
             case CreateTopicsRequestData data -> new TopicRequests(getBackend()).createTopics(data, createGuard());
             case DeleteTopicsRequestData data -> new TopicRequests(getBackend()).deleteTopics(data, createGuard());
-            case CreatePartitionsRequestData data -> new TopicRequests(getBackend()).createPartitions(data, createGuard());
+            case CreatePartitionsRequestData data ->
+                new TopicRequests(getBackend()).createPartitions(data, createGuard());
             case DeleteRecordsRequestData data -> new RecordDeletions(getBackend()).deleteRecords(data, createGuard());
             case DescribeClusterRequestData data -> new MetadataRequests(getBackend()).describeBrokers(data);
             case DescribeConfigsRequestData data -> new ConfigRequests(getBackend()).describeConfigs(data);

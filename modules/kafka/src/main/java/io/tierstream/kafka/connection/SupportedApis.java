@@ -22,7 +22,8 @@ public final class SupportedApis {
         addApi(ApiKeys.LIST_OFFSETS, 1, 7);
         addApi(
                 ApiKeys.METADATA,
-                0, 12); // librdkafka lowers a partition count only for a new topic id, from version 10.
+                0,
+                12); // librdkafka lowers a partition count only for a new topic id, from version 10.
         addApi(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 3, 4);
         addApi(ApiKeys.OFFSET_COMMIT, 2, 7);
         addApi(ApiKeys.OFFSET_FETCH, 1, 5);

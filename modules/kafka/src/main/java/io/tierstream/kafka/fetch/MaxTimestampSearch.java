@@ -1,11 +1,11 @@
 package io.tierstream.kafka.fetch;
 
 import io.tierstream.kafka.backend.Backend;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import io.tierstream.kafka.fetch.PartitionLog.Match;
 import java.util.Objects;
 import java.util.Optional;
-import io.tierstream.kafka.fetch.PartitionLog.Match;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the first record with a partition's greatest timestamp. The last records give a lower bound. It then alternates between a
@@ -29,8 +29,10 @@ final class MaxTimestampSearch {
     }
 
     static CompletableFuture<Optional<Match>> findRecord(Backend backend, SearchQueue searches, PartitionLog log) {
-        return log.findStartOffset().thenCompose(startOffset -> log.findEndOffset()
-                .thenCompose(endOffset -> new MaxTimestampSearch(backend, searches, log, endOffset).runSearch(startOffset)));
+        return log.findStartOffset()
+                .thenCompose(startOffset -> log.findEndOffset()
+                        .thenCompose(endOffset ->
+                                new MaxTimestampSearch(backend, searches, log, endOffset).runSearch(startOffset)));
     }
 
     private CompletableFuture<Optional<Match>> runSearch(long startOffset) {

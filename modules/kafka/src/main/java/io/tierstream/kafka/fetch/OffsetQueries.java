@@ -1,15 +1,9 @@
 package io.tierstream.kafka.fetch;
 
-import io.tierstream.kafka.backend.ClientKind;
 import io.tierstream.client.cluster.Futures;
-import java.util.stream.IntStream;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Optional;
-import io.tierstream.protocol.model.Topic.Deletion;
-import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.backend.ClientKind;
 import io.tierstream.kafka.backend.KafkaErrors;
 import io.tierstream.kafka.backend.LeaderEpochs;
 import io.tierstream.kafka.backend.TopicPartitions;
@@ -19,12 +13,17 @@ import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.Topic.Deletion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -35,6 +34,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartit
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 
@@ -43,9 +43,9 @@ public final class OffsetQueries {
     static final long MAX_TIMESTAMP = Long.MAX_VALUE / 1000 - 1000;
 
     /** How long the offsets of one topic wait for those of the others. */
- private static final long MAX_TOPIC_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_TOPIC_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
- private final Backend backend;
+    private final Backend backend;
     private final SearchQueue searches;
     private final Map<Long, CompletableFuture<Layout>> startsByStreamId = new HashMap<>();
     private final Map<Long, CompletableFuture<Layout>> confirmedLayoutsByStreamId = new HashMap<>();
@@ -83,16 +83,24 @@ public final class OffsetQueries {
     }
 
     /** The Java client asks again only for the partitions that failed, so it gets a topic's offsets without waiting for a slow one. */
-    public CompletableFuture<ListOffsetsResponseData> listOffsets(ListOffsetsRequestData request, ClientKind clientKind) {
-        List<CompletableFuture<ListOffsetsTopicResponse>> results = request.topics().stream().map(this::listTopicOffsets).toList();
+    public CompletableFuture<ListOffsetsResponseData> listOffsets(
+            ListOffsetsRequestData request, ClientKind clientKind) {
+        List<CompletableFuture<ListOffsetsTopicResponse>> results =
+                request.topics().stream().map(this::listTopicOffsets).toList();
         CompletableFuture<?>[] futures = results.toArray(CompletableFuture<?>[]::new);
         CompletableFuture<Void> answerable = CompletableFuture.allOf(futures);
         if (clientKind == ClientKind.JAVA && results.size() > 1) {
-            var _ = CompletableFuture.anyOf(futures).thenRun(() -> backend.getCluster().getLoop().schedule(MAX_TOPIC_WAIT_NANOS, () -> answerable.complete(null)));
+            var _ = CompletableFuture.anyOf(futures)
+                    .thenRun(() -> backend.getCluster()
+                            .getLoop()
+                            .schedule(MAX_TOPIC_WAIT_NANOS, () -> answerable.complete(null)));
         }
-        return answerable.thenApply(_ -> new ListOffsetsResponseData().setTopics(IntStream.range(0, results.size())
-                .mapToObj(index -> results.get(index).isDone() ? results.get(index).join() : postponeTopic(request.topics().get(index)))
-                .toList()));
+        return answerable.thenApply(_ -> new ListOffsetsResponseData()
+                .setTopics(IntStream.range(0, results.size())
+                        .mapToObj(index -> results.get(index).isDone()
+                                ? results.get(index).join()
+                                : postponeTopic(request.topics().get(index)))
+                        .toList()));
     }
 
     private CompletableFuture<ListOffsetsTopicResponse> listTopicOffsets(ListOffsetsTopic topic) {
@@ -100,20 +108,30 @@ public final class OffsetQueries {
         List<CompletableFuture<ListOffsetsPartitionResponse>> results = new ArrayList<>();
         for (ListOffsetsPartition partition : topic.partitions()) {
             var result = new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
-            results.add(runQuery(layout, known -> findOffset(openLog(known, partition.partitionIndex()), partition.timestamp()))
+            results.add(runQuery(
+                            layout,
+                            known -> findOffset(openLog(known, partition.partitionIndex()), partition.timestamp()))
                     .handleAsync(
                             (match, error) -> error == null
                                     ? result.setOffset(match.offset()).setTimestamp(match.timestamp())
-                                    : result.setErrorCode(KafkaErrors.convertTopicError(error).error().code()),
+                                    : result.setErrorCode(KafkaErrors.convertTopicError(error)
+                                            .error()
+                                            .code()),
                             backend.getCluster().getLoop()));
         }
-        return Futures.collectResults(results).thenApply(partitions -> new ListOffsetsTopicResponse().setName(topic.name()).setPartitions(partitions));
+        return Futures.collectResults(results)
+                .thenApply(partitions ->
+                        new ListOffsetsTopicResponse().setName(topic.name()).setPartitions(partitions));
     }
 
     private static ListOffsetsTopicResponse postponeTopic(ListOffsetsTopic topic) {
-        return new ListOffsetsTopicResponse().setName(topic.name()).setPartitions(topic.partitions().stream()
-                .map(partition -> new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex()).setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code()))
-                .toList());
+        return new ListOffsetsTopicResponse()
+                .setName(topic.name())
+                .setPartitions(topic.partitions().stream()
+                        .map(partition -> new ListOffsetsPartitionResponse()
+                                .setPartitionIndex(partition.partitionIndex())
+                                .setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code()))
+                        .toList());
     }
 
     /** Returns the deletion of the records before {@code offset}, or before the end for {@link DeleteRecordsRequest#HIGH_WATERMARK}. */
@@ -122,7 +140,8 @@ public final class OffsetQueries {
         return log.findEndOffset().thenCompose(endOffset -> {
             long startOffset = offset == DeleteRecordsRequest.HIGH_WATERMARK ? endOffset : offset;
             if (startOffset < 0 || startOffset > endOffset) {
-                throw Errors.OFFSET_OUT_OF_RANGE.exception("offset=%d is outside the range [0, %d]".formatted(offset, endOffset));
+                throw Errors.OFFSET_OUT_OF_RANGE.exception(
+                        "offset=%d is outside the range [0, %d]".formatted(offset, endOffset));
             }
             var appendTimeMicros = new AtomicLong();
             return RecordScan.scanRecords(backend, searches, log, startOffset - 1, startOffset, (_, event) -> {
@@ -161,9 +180,15 @@ public final class OffsetQueries {
 
     private PartitionLog openLog(Layout layout, int partition) {
         TopicPartitions.checkReadable(layout.stream(), partition);
-        PartitionLog log = layout.stream().config().isPartitioned() ? new ChainLog(backend, layout, partition, searches, () -> fetchStart(layout.stream()))
+        PartitionLog log = layout.stream().config().isPartitioned()
+                ? new ChainLog(backend, layout, partition, searches, () -> fetchStart(layout.stream()))
                 : new RangeLog(backend, layout, partition, searches);
-        long startOffset = layout.stream().getTopic().getStartOffset(partition + layout.stream().getTopic().findPartition(layout.stream().getTopicKeys().start()));
+        long startOffset = layout.stream()
+                .getTopic()
+                .getStartOffset(partition
+                        + layout.stream()
+                                .getTopic()
+                                .findPartition(layout.stream().getTopicKeys().start()));
         return startOffset == 0 ? log : new TrimmedLog(backend, searches, log, startOffset);
     }
 
@@ -172,10 +197,10 @@ public final class OffsetQueries {
             CompletableFuture<Optional<Match>> search = timestamp >= 0
                     ? log.findRecord(Math.min(timestamp, MAX_TIMESTAMP))
                     : MaxTimestampSearch.findRecord(backend, searches, log);
-            return search.thenApply(match ->
-                    match.orElse(new Match(ListOffsetsResponse.UNKNOWN_OFFSET, RecordBatch.NO_TIMESTAMP)));
+            return search.thenApply(
+                    match -> match.orElse(new Match(ListOffsetsResponse.UNKNOWN_OFFSET, RecordBatch.NO_TIMESTAMP)));
         }
-        if (timestamp !=  ListOffsetsRequest.LATEST_TIMESTAMP && timestamp != ListOffsetsRequest.EARLIEST_TIMESTAMP) {
+        if (timestamp != ListOffsetsRequest.LATEST_TIMESTAMP && timestamp != ListOffsetsRequest.EARLIEST_TIMESTAMP) {
             throw Errors.UNSUPPORTED_VERSION.exception("timestamp=%d is not supported".formatted(timestamp));
         }
         return (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP ? log.findEndOffset() : log.findStartOffset())

@@ -31,8 +31,6 @@ final class PartitionReader {
     /** An estimate for a cursor without events, its subscription, and the requests that locate it. */
     static final long CURSOR_BYTES = 1 << 10;
 
-    
-
     private final Backend backend;
     private final EventLoop loop;
     private final SegmentFeed feed;
@@ -183,7 +181,7 @@ final class PartitionReader {
 
         @Override
         public long getBacklogBytes() {
- return cursor.getBufferedBytes();
+            return cursor.getBufferedBytes();
         }
 
         /** The error follows the buffered records. Damage is reported even if it names no segment, such as that of an index page. */

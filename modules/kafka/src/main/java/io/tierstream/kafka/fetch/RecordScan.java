@@ -1,15 +1,16 @@
 package io.tierstream.kafka.fetch;
 
-import io.tierstream.kafka.backend.Backend;
-import java.util.concurrent.CompletableFuture;
-import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.client.Event;
 import io.tierstream.client.topic.EventLeases;
-import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.client.topic.PartitionListener;
 import io.tierstream.client.topic.SegmentFeed;
+import io.tierstream.kafka.backend.Backend;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Timer;
+import java.util.concurrent.CompletableFuture;
+
 /** Reads consecutive records of a {@link PartitionLog} for one request. Confined to its event loop. */
 final class RecordScan implements PartitionListener {
     private final long endOffset;
@@ -31,23 +32,32 @@ final class RecordScan implements PartitionListener {
 
     /** Visits the records in [{@code startOffset}, {@code endOffset}), or none if the first has expired. */
     static CompletableFuture<Void> scanRecords(
-            Backend backend, SearchQueue searches, PartitionLog log, long startOffset, long endOffset, Visitor visitor) {
+            Backend backend,
+            SearchQueue searches,
+            PartitionLog log,
+            long startOffset,
+            long endOffset,
+            Visitor visitor) {
         if (startOffset >= endOffset) {
             return CompletableFuture.allOf();
         }
         return log.locateOffset(startOffset, true)
                 .thenCompose(found -> found.isEmpty()
                         ? CompletableFuture.allOf()
-                        : searches.submitSearch(() -> new RecordScan(endOffset, visitor).runScan(backend, found.get(), searches.getRemainingNanos())));
+                        : searches.submitSearch(() -> new RecordScan(endOffset, visitor)
+                                .runScan(backend, found.get(), searches.getRemainingNanos())));
     }
 
     private CompletableFuture<Void> runScan(Backend backend, PartitionLog.Location location, long timeoutNanos) {
         EventLoop loop = backend.getCluster().getLoop();
         var feed = new SegmentFeed(backend.getCluster(), _ -> backend.getLoop().openReadShare(), _ -> {});
         PartitionLog.Reader reader = location.readerFactory().apply(feed, this);
-        Timer timer = loop.schedule(timeoutNanos, () -> result.completeExceptionally(new TierstreamException(
-                ErrorCode.TIMEOUT,
-                "the records before offset=%d were not read within %s".formatted(endOffset, Backend.REQUEST_TIMEOUT))));
+        Timer timer = loop.schedule(
+                timeoutNanos,
+                () -> result.completeExceptionally(new TierstreamException(
+                        ErrorCode.TIMEOUT,
+                        "the records before offset=%d were not read within %s"
+                                .formatted(endOffset, Backend.REQUEST_TIMEOUT))));
         return result.whenCompleteAsync(
                 (_, _) -> {
                     timer.cancel();
@@ -79,7 +89,7 @@ final class RecordScan implements PartitionListener {
 
     @Override
     public long getBacklogBytes() {
- return 0;
+        return 0;
     }
 
     @Override

@@ -1,11 +1,12 @@
 package io.tierstream.kafka.fetch;
 
-import java.util.ArrayList;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tierstream.kafka.backend.Backend;
-import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.concurrent.CompletableFuture;
 
 /** A {@link PartitionLog} without the records before {@code startOffset}, which DeleteRecords has removed. */
 record TrimmedLog(Backend backend, SearchQueue searches, PartitionLog log, long startOffset) implements PartitionLog {

@@ -1,9 +1,9 @@
 package io.tierstream.kafka.produce;
 
-import io.tierstream.client.cluster.ClusterClient;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tierstream.client.WriterOptions;
+import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.client.writer.WriterFactory;
@@ -67,8 +67,10 @@ public final class KeyedProducer {
             if (result != null) {
                 return result;
             }
-            if (!session.isIdle()) { // An immediate refusal would use up the attempts of a producer while the session is stalled.
- return session.awaitEarlierBatches().exceptionally(_ -> null).thenCompose(_ -> refuseBatch(batch));
+            if (!session
+                    .isIdle()) { // An immediate refusal would use up the attempts of a producer while the session is
+                // stalled.
+                return session.awaitEarlierBatches().exceptionally(_ -> null).thenCompose(_ -> refuseBatch(batch));
             }
         }
         // Another node may have advanced the progress.
@@ -140,7 +142,8 @@ public final class KeyedProducer {
                 waiting.dispatch.completeExceptionally(KeyedSession.createAbandonedException(waiting.batch));
                 continue;
             }
-            CompletableFuture<Void> result = opened.tryAppend(waiting.batch, waiting.permanentGap, waiting.pipeline, waiting.pipelineId, waiting.abandoned);
+            CompletableFuture<Void> result = opened.tryAppend(
+                    waiting.batch, waiting.permanentGap, waiting.pipeline, waiting.pipelineId, waiting.abandoned);
             waiting.dispatch.complete(result == null ? refuseBatch(waiting.batch) : result);
         }
     }
@@ -172,11 +175,16 @@ public final class KeyedProducer {
         }
         ClusterClient cluster = backend.getCluster();
         boolean permanentGap = waitingBatches.stream().anyMatch(WaitingBatch::permanentGap);
-        return sessionClosed.thenCompose(_ -> fetchLayout()).thenCompose(layout -> (permanentGap
-                        ? ProducerLease.fetchSettledProgress(cluster, key)
-                        : ProducerProgress.fetchProgress(cluster, key))
-                .thenCompose(progress -> new KeyedSession(cluster, progress, writerSession -> factory.createWriter(layout, writerSession, options))
-                        .awaitRecovery(permanentGap)));
+        return sessionClosed
+                .thenCompose(_ -> fetchLayout())
+                .thenCompose(layout -> (permanentGap
+                                ? ProducerLease.fetchSettledProgress(cluster, key)
+                                : ProducerProgress.fetchProgress(cluster, key))
+                        .thenCompose(progress -> new KeyedSession(
+                                        cluster,
+                                        progress,
+                                        writerSession -> factory.createWriter(layout, writerSession, options))
+                                .awaitRecovery(permanentGap)));
     }
 
     /** Needs no controller quorum. */

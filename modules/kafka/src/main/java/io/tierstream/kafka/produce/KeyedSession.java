@@ -66,8 +66,8 @@ final class KeyedSession implements ProducerSession {
         this.writerFactory = writerFactory;
         this.nextSequence = progress.getStoredEndSequence();
         if (progress.getLeases().getInheritedEndSequence() > nextSequence) {
-            inheritedEvents =
-                    new StoredEvents(cluster, progress, nextSequence, progress.getLeases().getInheritedEndSequence());
+            inheritedEvents = new StoredEvents(
+                    cluster, progress, nextSequence, progress.getLeases().getInheritedEndSequence());
         }
     }
 
@@ -181,7 +181,9 @@ final class KeyedSession implements ProducerSession {
     private @Nullable CompletableFuture<Void> tryRepeatBatch(
             ProducedBatch batch,
             long firstSequence,
-            BatchDigest digest, boolean permanentGap, long pipelineId,
+            BatchDigest digest,
+            boolean permanentGap,
+            long pipelineId,
             BooleanSupplier abandoned) {
         if (progress.isStoredUnverified(firstSequence, batch.getEventCount())) {
             return failedFuture(new UnverifiedRetryException(PartitionResult.UNKNOWN_OFFSET));
@@ -229,7 +231,9 @@ final class KeyedSession implements ProducerSession {
     }
 
     private boolean mayHaveBeenSent(long sequence) {
-        return sequence < Math.max(progress.getReservedEndSequence(), progress.getLeases().getInheritedEndSequence());
+        return sequence
+                < Math.max(
+                        progress.getReservedEndSequence(), progress.getLeases().getInheritedEndSequence());
     }
 
     private Match matchInheritedEvents(ProducedBatch batch, long firstSequence) {
@@ -293,7 +297,8 @@ final class KeyedSession implements ProducerSession {
     }
 
     /** The producer may renumber the records of an abandoned batch, so that one ends the session before they are sent. */
-    private CompletableFuture<Void> storeBatch(ProducedBatch batch, long firstSequence, long pipelineId, BooleanSupplier abandoned) {
+    private CompletableFuture<Void> storeBatch(
+            ProducedBatch batch, long firstSequence, long pipelineId, BooleanSupplier abandoned) {
         if (batch.getFirstSequence() == 0) {
             // A stalled segment must not collect epochs, and no other node may start a batch of an earlier one.
             lastDispatch = CompletableFuture.allOf(

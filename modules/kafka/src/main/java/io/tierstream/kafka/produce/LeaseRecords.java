@@ -1,19 +1,19 @@
 package io.tierstream.kafka.produce;
 
-import java.util.ArrayList;
 import io.tierstream.client.cluster.ClusterClient;
-import java.util.concurrent.CompletableFuture;
+import io.tierstream.client.kafka.TableCodec;
+import io.tierstream.client.partition.TableHandle;
+import io.tierstream.kafka.produce.ProducerProgress.Progress;
+import io.tierstream.protocol.message.TableMessage.Table;
+import io.tierstream.protocol.message.TableMessage.TableEntry;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.runtime.Completions;
 import java.time.Duration;
-import io.tierstream.protocol.model.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.tierstream.protocol.message.TableMessage.Table;
-import io.tierstream.client.kafka.TableCodec;
-import io.tierstream.protocol.message.TableMessage.TableEntry;
-import io.tierstream.client.partition.TableHandle;
 import java.util.TreeMap;
-import io.tierstream.kafka.produce.ProducerProgress.Progress;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The entries of a producer's table that name the {@linkplain ProducerLease leases} and their last sequences. A session that has lost the
@@ -37,13 +37,12 @@ final class LeaseRecords {
     /** The ends of earlier sessions' leases, by key. */
     private final Map<String, Long> inheritedEnds;
 
-    
-
     LeaseRecords(ClusterClient cluster, int containerId, String tableName, Table content) {
         this.cluster = cluster;
         this.containerId = containerId;
         this.reportTableName = tableName + "/used";
-        this.ownKey = KEY_PREFIX + Long.toHexString(cluster.getLoop().getRandom().nextLong());
+        this.ownKey =
+                KEY_PREFIX + Long.toHexString(cluster.getLoop().getRandom().nextLong());
         this.inheritedEnds = decodeEnds(content);
     }
 
@@ -102,7 +101,9 @@ final class LeaseRecords {
                             .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
                             .skip(MAX_COUNT)
                             .forEach(entry -> changes.add(encodeEnd(entry.getKey(), 0)));
-                    return new TableHandle(cluster, containerId, reportTableName, content.version(), REPORT_TIME_TO_LIVE).updateEntries(changes);
+                    return new TableHandle(
+                                    cluster, containerId, reportTableName, content.version(), REPORT_TIME_TO_LIVE)
+                            .updateEntries(changes);
                 })
                 .whenComplete((_, error) -> {
                     if (error != null && remainingAttemptCount > 1 && Completions.hasCode(error, ErrorCode.FENCED)) {
@@ -115,11 +116,14 @@ final class LeaseRecords {
         Map<String, Long> ends = new TreeMap<>();
         content.entries().stream()
                 .filter(entry -> entry.key().startsWith(KEY_PREFIX))
-                .forEach(entry -> ends.put(entry.key(), TableCodec.decode(Progress.class, entry).sequence()));
+                .forEach(entry -> ends.put(
+                        entry.key(), TableCodec.decode(Progress.class, entry).sequence()));
         return ends;
     }
 
     private static TableEntry encodeEnd(String key, long endSequence) {
-        return endSequence == 0 ? new TableEntry(key, null) : TableCodec.encode(key, Progress.class, new Progress(endSequence));
+        return endSequence == 0
+                ? new TableEntry(key, null)
+                : TableCodec.encode(key, Progress.class, new Progress(endSequence));
     }
 }

@@ -195,14 +195,18 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
                     Bytes original = layout.join().stream().config().isPartitioned()
                             ? KafkaBatches.copyForJournal(input, batch.getByteCount())
                             : null;
-                    decodedBytes += batch.getByteCount()
-                            + (original == null ? 0 : original.getLength())
-                            + BATCH_OVERHEAD_BYTES;
+                    decodedBytes +=
+                            batch.getByteCount() + (original == null ? 0 : original.getLength()) + BATCH_OVERHEAD_BYTES;
                     CompletableFuture<Long> appended;
- try { appended = appendBatch(layout.join(), partition.index(), batch, original, abandoned, acknowledged); } finally { batch.releaseScratch(); }
+                    try {
+                        appended =
+                                appendBatch(layout.join(), partition.index(), batch, original, abandoned, acknowledged);
+                    } finally {
+                        batch.releaseScratch();
+                    }
                     results.add(appended.handle((offset, error) -> error == null
-                                    ? result.setBaseOffset(offset)
-                                    : setAppendError(result, topic.name(), error)));
+                            ? result.setBaseOffset(offset)
+                            : setAppendError(result, topic.name(), error)));
                 } catch (RuntimeException exception) {
                     ApiError error = KafkaErrors.convertTopicError(exception);
                     if (error.exception() instanceof RetriableException) {
@@ -326,10 +330,16 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
                     expirable ? pipeline.getExpiredCondition() : abandoned,
                     expirable);
         }
-        var session =
-                new WriterSession(PartitionMessage.WRITER_ID_PREFIX + batch.getProducerId(), batch.getProducerEpoch(), false);
+        var session = new WriterSession(
+                PartitionMessage.WRITER_ID_PREFIX + batch.getProducerId(), batch.getProducerEpoch(), false);
         return writer.append(
-                session, batch.getFirstSequence(), permanentGap, pipeline.getId(), batch.getRecords(), original, abandoned);
+                session,
+                batch.getFirstSequence(),
+                permanentGap,
+                pipeline.getId(),
+                batch.getRecords(),
+                original,
+                abandoned);
     }
 
     private PartitionProduceResponse setAppendError(PartitionProduceResponse result, String topic, Throwable error) {

@@ -1,6 +1,5 @@
 package io.tierstream.kafka.produce;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -17,6 +16,7 @@ import java.nio.ByteBuffer;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Kafka record batch, converted to event records. They stay in the loop's scratch buffer until {@link #releaseScratch}, so a batch
@@ -108,9 +108,9 @@ final class ProducedBatch {
     void appendEvents(StreamWriter writer, long startSequence, AppendCallback callback) {
         EventIntake intake = writer.getIntake();
         ByteBuf buffer = records;
- byte[][] valueArrays = VALUE_ARRAYS.get();
- records = Unpooled.EMPTY_BUFFER;
- copiedRecords = null;
+        byte[][] valueArrays = VALUE_ARRAYS.get();
+        records = Unpooled.EMPTY_BUFFER;
+        copiedRecords = null;
         for (int eventIndex = 0, index = 0; eventIndex < eventCount; eventIndex++) {
             intake.addEvent(startSequence + eventIndex, encodeEvent(intake, buffer, index, valueArrays), callback, 0);
             index += EventRecord.getLength(buffer, index);
@@ -124,9 +124,7 @@ final class ProducedBatch {
                         ? null
                         : ByteBufUtil.getBytes(
                                 buffer, EventRecord.getKeyIndex(index), EventRecord.getKeyLength(buffer, index)),
-                EventRecord.isValueNull(buffer, index)
-                        ? null
-                        : copyValue(buffer, index, valueArrays),
+                EventRecord.isValueNull(buffer, index) ? null : copyValue(buffer, index, valueArrays),
                 EventRecord.getEventTimeMicros(buffer, index),
                 EventRecord.decodeHeaders(
                         buffer,

@@ -1,8 +1,8 @@
 package io.tierstream.kafka.produce;
 
-import io.tierstream.kafka.backend.Backend;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
+import io.tierstream.kafka.backend.Backend;
 import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.PartitionMessage;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -27,27 +27,28 @@ final class ProducerLease {
     private final EventLoop loop;
     private final ProducerProgress progress;
     private final long openNanos;
- private final boolean earlierLeaseFound;
+    private final boolean earlierLeaseFound;
     private @Nullable Grant confirmedGrant;
     private @Nullable Grant latestGrant;
     private long savedStoredEndSequence;
     private long eventCountSinceRenewal;
     private boolean failed;
 
- /** Whether the table may name a lease of this session. */
- private boolean unreleased;
+    /** Whether the table may name a lease of this session. */
+    private boolean unreleased;
 
     /**
      * It is due for renewal from {@code renewalSequence} on. It covers one {@linkplain ProducePipeline pipeline}, since a producer that has had
      * an error or reconnected may have used another node meanwhile.
      */
-    private record Grant(long pipelineId, long startNanos, long renewalSequence, long endSequence, CompletableFuture<Void> saved) {}
+    private record Grant(
+            long pipelineId, long startNanos, long renewalSequence, long endSequence, CompletableFuture<Void> saved) {}
 
     ProducerLease(EventLoop loop, ProducerProgress progress) {
         this.loop = loop;
         this.progress = progress;
         this.openNanos = loop.getNanos();
- this.earlierLeaseFound = progress.getLeases().getInheritedEndSequence() > 0;
+        this.earlierLeaseFound = progress.getLeases().getInheritedEndSequence() > 0;
         this.savedStoredEndSequence = progress.getStoredEndSequence();
     }
 
@@ -56,13 +57,16 @@ final class ProducerLease {
         return pollProgress(cluster, key, cluster.getLoop().getNanos() + DURATION_NANOS + 2 * RENEWAL_INTERVAL_NANOS);
     }
 
-    private static CompletableFuture<ProducerProgress> pollProgress(ClusterClient cluster, ProducerKey key, long deadlineNanos) {
+    private static CompletableFuture<ProducerProgress> pollProgress(
+            ClusterClient cluster, ProducerKey key, long deadlineNanos) {
         EventLoop loop = cluster.getLoop();
-        return ProducerProgress.fetchProgress(cluster, key).thenCompose(progress -> progress.getLeases()
-                .fetchReports()
-                .thenCompose(settled -> settled || loop.getNanos() - deadlineNanos >= 0
-                        ? CompletableFuture.completedFuture(progress)
-                        : awaitDelay(loop, Backend.RETRY_DELAY.toNanos()).thenCompose(_ -> pollProgress(cluster, key, deadlineNanos))));
+        return ProducerProgress.fetchProgress(cluster, key)
+                .thenCompose(progress -> progress.getLeases()
+                        .fetchReports()
+                        .thenCompose(settled -> settled || loop.getNanos() - deadlineNanos >= 0
+                                ? CompletableFuture.completedFuture(progress)
+                                : awaitDelay(loop, Backend.RETRY_DELAY.toNanos())
+                                        .thenCompose(_ -> pollProgress(cluster, key, deadlineNanos))));
     }
 
     private static CompletableFuture<Void> awaitDelay(EventLoop loop, long delayNanos) {
@@ -82,11 +86,15 @@ final class ProducerLease {
         Grant confirmed = confirmedGrant;
         Grant latest = latestGrant;
         eventCountSinceRenewal += eventCount;
-        if (latest == null || latest.pipelineId != pipelineId || nowNanos - latest.startNanos >= RENEWAL_INTERVAL_NANOS
+        if (latest == null
+                || latest.pipelineId != pipelineId
+                || nowNanos - latest.startNanos >= RENEWAL_INTERVAL_NANOS
                 || endSequence > latest.renewalSequence) {
             latest = renewLease(nowNanos, endSequence, eventCount, pipelineId);
         }
-        boolean covered = confirmed != null && confirmed.pipelineId == pipelineId && nowNanos - confirmed.startNanos < DURATION_NANOS
+        boolean covered = confirmed != null
+                && confirmed.pipelineId == pipelineId
+                && nowNanos - confirmed.startNanos < DURATION_NANOS
                 && endSequence <= confirmed.endSequence;
         return covered ? CompletableFuture.allOf() : latest.saved;
     }
@@ -140,13 +148,14 @@ final class ProducerLease {
 
     /** Half of the unused sequences last for two renewal intervals at the present rate, or for two windows of batches. */
     private Grant renewLease(long nowNanos, long endSequence, int eventCount, long pipelineId) {
- long unusedCount = Math.min(
+        long unusedCount = Math.min(
                 4 * Math.max(eventCountSinceRenewal, (long) PartitionMessage.MAX_RECENT_BATCH_COUNT * eventCount),
                 MAX_UNUSED_SEQUENCE_COUNT);
         long leaseEndSequence = Math.max(endSequence + unusedCount, latestGrant == null ? 0 : latestGrant.endSequence);
-        var grant = new Grant(pipelineId, nowNanos, endSequence + unusedCount / 2, leaseEndSequence, new CompletableFuture<>());
+        var grant = new Grant(
+                pipelineId, nowNanos, endSequence + unusedCount / 2, leaseEndSequence, new CompletableFuture<>());
         eventCountSinceRenewal = 0;
- unreleased = true;
+        unreleased = true;
         latestGrant = grant;
         Futures.handleOutcome(
                 loop,

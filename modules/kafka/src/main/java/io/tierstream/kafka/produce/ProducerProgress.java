@@ -33,8 +33,6 @@ public final class ProducerProgress {
 
     private static final String UNRESERVED_END_KEY = "unreserved";
 
-    
-
     /** Exceeds the session epochs of formats 1 to 3, which the controller allocated. */
     private static final long MIN_SESSION_EPOCH = 1L << 40;
 
@@ -117,7 +115,9 @@ public final class ProducerProgress {
                     .ifPresent(saved -> overtakenBatches.addAll(saved.batches));
         }
         this.leases = leases;
- if (!current) { leases.discardInheritedLeases(); }
+        if (!current) {
+            leases.discardInheritedLeases();
+        }
         overtakenBatchesChanged = !current;
         long savedUnreservedEnd = decodeSequence(content, UNRESERVED_END_KEY);
         unreservedEndSequence = savedReservations.isEmpty() ? storedEnd : current ? savedUnreservedEnd : 0;
@@ -131,7 +131,9 @@ public final class ProducerProgress {
         return TableHandle.fetchTable(cluster, containerId, name)
                 .thenApply(content -> new ProducerProgress(
                         key,
-                        new TableHandle(cluster, containerId, name, content.version(), TIME_TO_LIVE), new LeaseRecords(cluster, containerId, name, content), content,
+                        new TableHandle(cluster, containerId, name, content.version(), TIME_TO_LIVE),
+                        new LeaseRecords(cluster, containerId, name, content),
+                        content,
                         cluster.getViewTracker().getView().clusterId().hashCode()));
     }
 
@@ -157,8 +159,8 @@ public final class ProducerProgress {
     }
 
     LeaseRecords getLeases() {
- return leases;
- }
+        return leases;
+    }
 
     String formatWriterId() {
         return "kafka-%d-%d%s"

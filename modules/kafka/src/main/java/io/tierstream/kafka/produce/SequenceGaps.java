@@ -73,7 +73,8 @@ public final class SequenceGaps {
         Deque<Refusal> refusals = producersByPartition
                 .computeIfAbsent(partition, _ -> new HashMap<>())
                 .computeIfAbsent(producer, _ -> new ArrayDeque<>(REFUSALS_BEFORE_PERMANENT));
-        refusals.add(new Refusal(batch.getProducerEpoch(), batch.getFirstSequence(), earlierCount + 1, loop.getNanos()));
+        refusals.add(
+                new Refusal(batch.getProducerEpoch(), batch.getFirstSequence(), earlierCount + 1, loop.getNanos()));
         if (refusals.size() > MAX_REFUSALS_PER_PRODUCER) {
             refusals.remove();
         }

@@ -47,7 +47,14 @@ class ProducedBatchTest {
                             .map(header -> new Header(header.key(), header.value()))
                             .toList()));
         }
-        assertThat(decodeBatch(encodeBatch(codec, records))).extracting(ProducedBatch::getProducerId, ProducedBatch::getProducerEpoch, ProducedBatch::getFirstSequence, ProducedBatch::getEventCount, ProducedBatch::getRecords).containsExactly((long) 7, (short) 1, 3, records.length, Bytes.wrap(ByteBufUtil.getBytes(expected)));
+        assertThat(decodeBatch(encodeBatch(codec, records)))
+                .extracting(
+                        ProducedBatch::getProducerId,
+                        ProducedBatch::getProducerEpoch,
+                        ProducedBatch::getFirstSequence,
+                        ProducedBatch::getEventCount,
+                        ProducedBatch::getRecords)
+                .containsExactly((long) 7, (short) 1, 3, records.length, Bytes.wrap(ByteBufUtil.getBytes(expected)));
     }
 
     @Property(tries = 200, seed = "2")

@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  * @param deletions sorted by partition, with at most one for each
  */
 public record Topic(
-        List<Bytes> boundaries, List<Numbering> numberings, List<Setting> settings, List<PrefixTopic> prefixTopics, List<Deletion> deletions) {
+        List<Bytes> boundaries,
+        List<Numbering> numberings,
+        List<Setting> settings,
+        List<PrefixTopic> prefixTopics,
+        List<Deletion> deletions) {
     public static final int MAX_PARTITION_COUNT = 1024;
 
     /** Every container of the stream stores the boundaries in each checkpoint. */
@@ -32,8 +36,8 @@ public record Topic(
     private static final int ORIGINS_PER_GENERATION = 16;
 
     /** That of a stream from before format version 4, whose earlier segments have no {@link TopicCounts}. */
-    public static final Topic LEGACY =
-            new Topic(List.of(), List.of(new Numbering(ORIGIN_INTERVAL, Long.MIN_VALUE)), List.of(), List.of(), List.of());
+    public static final Topic LEGACY = new Topic(
+            List.of(), List.of(new Numbering(ORIGIN_INTERVAL, Long.MIN_VALUE)), List.of(), List.of(), List.of());
 
     /**
      * The offsets of the events from an append time until that of the next numbering. A change that would give an offset to another
@@ -128,7 +132,8 @@ public record Topic(
                     ErrorCode.INVALID_ARGUMENT,
                     "the partitions of a topic can be changed at most %d times".formatted(ORIGINS_PER_GENERATION - 1));
         }
-        return new Topic(newBoundaries, List.of(new Numbering(originOffset, Long.MIN_VALUE)), settings, prefixTopics, List.of());
+        return new Topic(
+                newBoundaries, List.of(new Numbering(originOffset, Long.MIN_VALUE)), settings, prefixTopics, List.of());
     }
 
     /**
@@ -153,7 +158,9 @@ public record Topic(
                 boundaries,
                 Stream.concat(earlier, Stream.of(new Numbering(originOffset, fromMicros)))
                         .toList(),
-                settings, prefixTopics, deletions);
+                settings,
+                prefixTopics,
+                deletions);
     }
 
     /** Drops the numberings before that of {@code minOriginOffset}, and those that end by {@code expiryMicros}. */
@@ -173,10 +180,12 @@ public record Topic(
                 numberings,
                 settingsByName.values().stream()
                         .filter(setting -> setting.value != null)
-                        .toList(), prefixTopics, deletions);
+                        .toList(),
+                prefixTopics,
+                deletions);
     }
 
-        /** Returns the first offset of {@code partition} that has not been deleted, although it may have expired. */
+    /** Returns the first offset of {@code partition} that has not been deleted, although it may have expired. */
     public long getStartOffset(int partition) {
         return deletions.stream()
                 .filter(deletion -> deletion.partition == partition)
@@ -196,11 +205,12 @@ public record Topic(
                                 left.partition,
                                 Math.max(left.startOffset, right.startOffset),
                                 Math.max(left.minAppendTimeMicros, right.minAppendTimeMicros))));
-        Limits.checkRange("the count of partitions with deleted records", deletionsByPartition.size(), 0, MAX_PARTITION_COUNT);
+        Limits.checkRange(
+                "the count of partitions with deleted records", deletionsByPartition.size(), 0, MAX_PARTITION_COUNT);
         return new Topic(boundaries, numberings, settings, prefixTopics, List.copyOf(deletionsByPartition.values()));
-}
+    }
 
- public @Nullable PrefixTopic findPrefixTopic(String name) {
+    public @Nullable PrefixTopic findPrefixTopic(String name) {
         return prefixTopics.stream()
                 .filter(known -> known.name().equals(name))
                 .findFirst()
@@ -216,7 +226,8 @@ public record Topic(
                     boundaries,
                     numberings,
                     settings,
-                    Stream.concat(prefixTopics.stream(), Stream.of(added)).toList(), deletions);
+                    Stream.concat(prefixTopics.stream(), Stream.of(added)).toList(),
+                    deletions);
         } else if (!known.equals(added)) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,

@@ -14,7 +14,11 @@ import java.util.stream.LongStream;
  * @param prefixTopics added to those that an ordered stream has
  */
 public record TopicOptions(
-        List<Bytes> boundaryKeys, int partitionCount, List<Topic.Setting> settings, List<PrefixTopic> prefixTopics, List<Topic.Deletion> deletions) {
+        List<Bytes> boundaryKeys,
+        int partitionCount,
+        List<Topic.Setting> settings,
+        List<PrefixTopic> prefixTopics,
+        List<Topic.Deletion> deletions) {
     public static final TopicOptions DEFAULT = new TopicOptions(List.of(), 0, List.of());
 
     private static final int DEFAULT_HASHED_PARTITION_COUNT = 12;
@@ -25,7 +29,11 @@ public record TopicOptions(
         this(boundaryKeys, partitionCount, settings, List.of(), List.of());
     }
 
-    public TopicOptions(List<Bytes> boundaryKeys, int partitionCount, List<Topic.Setting> settings, List<PrefixTopic> prefixTopics) {
+    public TopicOptions(
+            List<Bytes> boundaryKeys,
+            int partitionCount,
+            List<Topic.Setting> settings,
+            List<PrefixTopic> prefixTopics) {
         this(boundaryKeys, partitionCount, settings, prefixTopics, List.of());
     }
 
@@ -60,10 +68,12 @@ public record TopicOptions(
 
     /** Returns the topic of an existing stream after this change. */
     public Topic changeTopic(Routing routing, Topic topic) {
-        Topic changed = applySettings(addPrefixTopics(routing, hasPartitions() ? topic.withBoundaries(computeBoundaries(routing)) : topic));
+        Topic changed = applySettings(
+                addPrefixTopics(routing, hasPartitions() ? topic.withBoundaries(computeBoundaries(routing)) : topic));
         for (Topic.Deletion deletion : deletions) {
             if (routing != Routing.PARTITIONED && changed.findNumberingOf(deletion.startOffset()) == null) {
-                throw createError("offset=%d precedes a change of the topic's partitions".formatted(deletion.startOffset()));
+                throw createError(
+                        "offset=%d precedes a change of the topic's partitions".formatted(deletion.startOffset()));
             }
         }
         return changed.withDeletions(deletions);
@@ -75,11 +85,15 @@ public record TopicOptions(
             return this;
         }
         if (partitionCount > segments.size()) {
-            throw createError(("topic partitions=%d exceeds the %d segments of the ordered stream; name the topic boundaries, or wait"
-                            + " until its load has split it").formatted(partitionCount, segments.size()));
+            throw createError(
+                    ("topic partitions=%d exceeds the %d segments of the ordered stream; name the topic boundaries, or wait"
+                                    + " until its load has split it")
+                            .formatted(partitionCount, segments.size()));
         }
         List<Bytes> starts = LongStream.range(1, partitionCount)
-                .mapToObj(index -> segments.get((int) (index * segments.size() / partitionCount)).range().start())
+                .mapToObj(index -> segments.get((int) (index * segments.size() / partitionCount))
+                        .range()
+                        .start())
                 .toList();
         return new TopicOptions(starts, 0, settings, prefixTopics, deletions);
     }

@@ -220,7 +220,7 @@ final class TopicActor implements Actor {
 
         @Override
         public long getBacklogBytes() {
- return heldCount > 0 ? Long.MAX_VALUE : 0;
+            return heldCount > 0 ? Long.MAX_VALUE : 0;
         }
 
         @Override
