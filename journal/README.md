@@ -25,6 +25,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 - [Transport](transport.md)
 - [Client: batching, rerouting and reader gating](client.md)
 - [The writer's slabs, credits and window](writer-path.md)
+- [Why writers fell behind beside idle cores](writer-backlog.md)
 - [Resident memory and overload](memory-budget.md)
 - [Messages and files that outgrow their limits](size-limits.md)
 

@@ -41,3 +41,6 @@ At 600,000/s, three loops and three generator threads saved 1.6 cores, but were 
 
 The telemetry readings are 100 MB, so each event misses the cache on about 20 lines. A burst now draws its keys first, and loads their inputs in one loop. That moved the misses and gained
 little: a thread took 2.0 µs an event in a backlog before and after, beside changes to the packing. Kafka's runs use the same generator.
+
+A thread now buffers 128 latency samples before it takes its lock and records them, and the last acknowledgement's time comes from those samples. The callback's share of a writer's loop fell from about 0.12 to 0.09 µs
+an event, with its clock reading. That is a saving of the generator, not of the product. Drawing a key without a branch gained nothing, and was reverted: it took 0.08 µs either way.

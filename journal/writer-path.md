@@ -34,13 +34,13 @@ rounds of 2.8 ms, 3.1 µs with rounds of 5.7 ms, and about 1.5 µs in a backlog.
 
 ## Credits
 
-The first quarter of the buffer is shared, so that the usual append does no routing on the caller's thread. Beyond it, a container may hold four times the free space.
+The first quarter of the buffer is shared, so that the usual append does no routing on the caller's thread ([it does now](writer-backlog.md)). Beyond it, a container may hold four times the free space.
 One stalled container so leaves 15%, and ten leave 2%. Equal shares were rejected, because a hot key needs most of the buffer.
 Credits from the server were not needed: what a slow container lacks shows in its results.
 
 ## Window
 
-A connection may have in flight what it delivered within 25 ms and two round trips without the wait at the container, from 128 KiB to 4 MiB, and a request is a quarter of that. A first version counted every
+A connection may have in flight what it delivered within 25 ms and two round trips without the wait at the container, from 128 KiB to 4 MiB ([now 16](writer-backlog.md)), and a request is a quarter of that. A first version counted every
 delivery in full. One late result for the whole window then renewed it, so it never shrank; a late delivery now counts by the square of its timeliness.
 Allowing 12 unpaced requests instead of 4 failed a simulated noisy network with 1.09 s against a limit of 1 s.
 

@@ -40,7 +40,6 @@ final class AliasTable {
 
     int drawValue(long randomBits) {
         int start = (int) (((randomBits >>> 32) * columnCount) >>> 32) * COLUMN_INTS;
-        // A branch on the column would wait for its cache miss, and be mispredicted half the time.
-        return columns[start + 2 - ((((int) randomBits >>> 1) - columns[start]) >>> 31)];
+        return columns[start + (((int) randomBits >>> 1) < columns[start] ? 1 : 2)];
     }
 }

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  * grows in proportion to them, so that more nodes cause no more requests. See journal/batching.md.
  */
 public final class BatchPolicy {
-    /** A hot key of 60 MB/s keeps its rate through round trips of 200 ms. See journal/writer-path.md. */
+    /** A hot key of 60 MB/s keeps its rate through round trips of 200 ms. See journal/writer-backlog.md. */
     public static final int MAX_WINDOW_BYTES = 16 << 20;
 
     /** The request interval for one connection and one event a second. 64 connections and 200,000 events/s get 2.5 ms. */
