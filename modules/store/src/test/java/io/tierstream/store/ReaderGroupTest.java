@@ -100,6 +100,24 @@ class ReaderGroupTest extends StoreFixture {
     }
 
     @Test
+    void spreadsABurstOfReportsOverTimeAndKeepsTheirOrder() {
+        TestConnection member = attachMember(1, true);
+        long generation = getGrants(member).getFirst().generation();
+        member.received.getMessages().clear();
+
+        for (long offset = 1; offset <= 1000; offset++) {
+            var progress = new Progress(LEFT.segmentId(), generation, offset, false, List.of());
+            member.send(new ReportProgress(List.of(progress), false), Duration.ZERO);
+        }
+        world.runFor(Duration.ofMillis(15));
+        assertThat(member.received.getMessages()).hasSizeBetween(1, 900);
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(member.received.getMessages()).hasSize(1000).containsOnly(new ProgressResult(true));
+        assertThat(getOffsets()).containsExactly(1000L, 0L);
+    }
+
+    @Test
     void revealsNothingBeforeItsCommit() {
         TestConnection member = attachMember(1, true);
         List<Grant> grants = getGrants(member);

@@ -12,6 +12,9 @@ import java.util.concurrent.TimeUnit;
 public final class TimeSlicedQueue {
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** The socket write that follows a task. */
+    private static final long MIN_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
+
     /** Covers a commit. A task that took longer was probably preempted or paused, and has not used that time. */
     private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
@@ -77,6 +80,6 @@ public final class TimeSlicedQueue {
         long creditNanos = Math.min(startNanos - pauseEndNanos, SLICE_NANOS);
         task.run();
         long endNanos = loop.getNanos();
-        pauseEndNanos = endNanos + Math.min(endNanos - startNanos, MAX_PAUSE_NANOS) - creditNanos;
+        pauseEndNanos = endNanos + Math.clamp(endNanos - startNanos, MIN_PAUSE_NANOS, MAX_PAUSE_NANOS) - creditNanos;
     }
 }

@@ -76,10 +76,6 @@ final class TurnQueue {
         this.roundBytes = roundBytes;
     }
 
-    boolean isEmpty() {
-        return pauses.isEmpty();
-    }
-
     /** Pauses a connection after a request. One that is not {@code backlogged} precedes the others of its lane. */
     void pauseInput(Input input, Lane lane, long logBytes, long plainBytes, boolean backlogged) {
         Pause pause = pauses.get(input);
