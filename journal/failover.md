@@ -341,6 +341,22 @@ container had returned, and its longest sync was 291 ms. Its seconds between the
 
 The scaled-down run of `BenchFailoverIT` takes 72 s instead of 146 s, half of it in four warm-ups. It took 133 s beside builds.
 
+## Above the full scale
+
+`--rate` may exceed 100,000. The segments, the backlog and the readers' 500,000 events/s then stay the same. These are single runs of `df3d0888` with telemetry on a quiet 32-core machine,
+with 8 writer threads in the generator. Times are in milliseconds.
+
+| Events/s | Kill | Its return | Pause of the leader | Its return | Drain | p99 between faults |
+| --- | --- | --- | --- | --- | --- | --- |
+| 400,000 (40 s of CPU steal) | 483 | 397 | 1,097 | 166 | 259 | 68 |
+| 800,000 | 427 | 465 | Not run | | 3,982 | 45 to 113 in single windows |
+
+The second run was ended during its verification, so its figures are the longest appends that the generator logged, which it samples. A recovery took 190 to 300 ms, half of it the replay. The rest
+of a stall is detection and the resend, in which a writer's window grows again from one request.
+
+**Open: the drain.** When the cap was lifted on a backlog of 15 GB, journal syncs took up to 700 ms. A backlog is read back as fast as uploads complete, whatever that does to commits. That the reads
+cause the slow syncs is a guess.
+
 ## Runs on release 0.1.0
 
 Five consecutive runs of `bench failover` on the common hardware, none with a violation or a

@@ -138,6 +138,8 @@ The same changes end [the collapse after a failover](bugs/failover-resend-collap
 - **A window from the container, divided by its connections.** Each of 4,000 would get one event, and all would be readable in every iteration.
 - **Short reads in the transport once an iteration is full.** It needs no admission, but knows no streams, and would be written again for TLS and the simulator.
 
+Large requests also take turns while new connections wait for their start. Otherwise the started ones fill each iteration, and an iteration starts only 8 more.
+
 Connections that are open and idle, and then all send at once, are still read once before they take turns.
 
 ## Reader groups
@@ -148,6 +150,27 @@ which took 0.5 s. Each member of a bounded group polled the whole group's snapsh
 - A member requests no snapshot while one of its own segments is before the end.
 - Group messages, their results, each group's tick, and requests for the tails of over 64 segments run in a `TimeSlicedQueue`, on at most half of the loop. A connection has one
   message in it, and is not read meanwhile. One step still takes time for each segment of a group.
+
+## Runs with these changes
+
+Single runs of 8 s for each phase on a quiet 32-core machine. Each cell has the p99 and the longest wait in ms, of the steady stream and then of dispatch. The seeds differ,
+and so do the sizes. The second run also gave the steady writers 8 threads instead of 2: over 12 containers nearly every event is a request, which two threads could not send.
+So the steady stream's gain is partly the generator's. Dispatch has its own client.
+
+| Phase | `2988bab8` with the phases, seed 510515712 | `df3d0888`, seed 58370638 |
+| --- | --- | --- |
+| Cold readers | **90, 177**; 18, 40 (143 readers) | 20, 74; 12, 21 (70 readers) |
+| Paced groups | **78, 417**; 10, 22 (154 members, 2,319 segments) | 16, 92; 8, 24 (168 members, 3,557 segments) |
+| Split burst | **140, 503; 69, 105** | **39, 132; 33**, 48 (540 MB/s) |
+| Large events | | 9, 30; 10, 19 |
+| Backlogs | **191, 471; 94, 152** (5,625 writers) | **74, 185; 140, 210** (3,903 writers, 660 MB/s) |
+| Key flood | 15, 46; 9, 15 | |
+
+Both remaining misses were in the stage `sync`: with three replicas, the one disk wrote 1.6 to 2 GB/s, which is its limit. The surge window should have prevented that. Reading it showed three defects:
+
+- A container that was idle measured its base latency during the surge, and so tolerated the surge's own delay. It now starts from its node's latest, and no base rises quickly while any container of the node limits a stream.
+- The guaranteed 32 MiB/s applied to each container, which is 400 MB/s for twelve. It now applies to a node.
+- A paused connection was expected to send as much as before its pause, 32 KiB, but had a window of 128 KiB.
 
 ## Open
 

@@ -100,6 +100,11 @@ Three consecutive runs at `7da97270` followed, none with a violation:
 Only the run on a quiet host holds. In the others the worst outliers are journal syncs, of 249 and 50 ms, and the first one's generator lagged by 82 ms at p99.
 The quiet run's longest step is one `ListChunks` of 31 ms on a container's loop, which an earlier run showed too.
 
+## Merging back
+
+One run at `9080d811`, at a tenth of the rate and target and with `--cooldown 90s`, had 234 segments before the rush and 754 at most. The load had subsided at 55 s. There were 327 at 90 s, and 287 from 130 s on,
+so 90% of the added segments merged. A merged segment waits for another `scaling.merge-delay`, hence the two steps.
+
 ## Runs on release 0.1.0
 
 All three verify every event, and use the common method and hardware, with journals on ext4 and the emulator

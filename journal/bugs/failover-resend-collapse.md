@@ -14,6 +14,9 @@ with its least window. That alone was the first fix, and was enough only on 32 i
 lets the backlogs grow for 5 s. Before the fix, a healthy node went on probation with each of 10 seeds, and the next 25 s had 83 to 317 events/s of 3,500. With seed 1, the longest iteration
 fell from 7 s to 0.6 s, and the writers catch up in 16 s. The model omits the cost of recovery and of connections.
 
+The original case, with 10,000 writers on a machine that other work saturated, had 684,000 events/s before the kill and 368,000 in the 16 s from the kill to its end, without a probation.
+The rate rose for 7 s after the kill. An earlier run, before large requests took turns during the starts, fell to 6,000 events/s for 8 s.
+
 **A failed fix.** The number of started connections first doubled, up to 256, in each interval without a large request. An anonymous writer sends its first request a round trip after
 its start, so the limit had doubled five times before any arrived. One iteration took 2.5 s, and the probation remained.
 
