@@ -59,6 +59,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 
 - [Chunk format](chunk-format.md)
 - [The CPU cost of tiering](chunk-encoder.md)
+- [Transcoding packed values to zstd](transcoding.md)
 - [Typed columns in the one stored copy, and incremental reads](typed-columns.md)
 - [The chunk index in the bucket, and deletion](catalog.md)
 - [Streams as Iceberg tables, and large chunks](iceberg.md)

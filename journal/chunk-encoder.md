@@ -128,4 +128,4 @@ The other changes were compared on a machine with a load average of 50 to 110, w
 | Pooled zstd contexts and native buffers | Page faults of tiering fell from 13,000-21,000 a second to 2,100, on the quiet machine. Each freed block had also interrupted the event loops. |
 
 **The wrong guess** was that templates would make matches nearly free. A step costs almost as much as searching its 18 bytes, and the gain is a tenth of the encoder.
-Uploads are still not paced, since that [gained nothing](fleet.md) on separate machines.
+[Transcoding](transcoding.md) has since replaced this design. Uploads are still not paced, since that [gained nothing](fleet.md) on separate machines.

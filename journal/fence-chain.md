@@ -101,4 +101,6 @@ Every later check passes on it, since those require records and not chunks, and 
 The order protects only against a copy of one moment. One that is made key by key can list `data/` before an upload and `fence/` after its record, and passes if no later record follows. This is from reading.
 
 So the latency stays, but it need not limit throughput: a window holds its part of the memory budget until it is confirmed, only so that a lost write can be repeated from memory.
-Releasing it after the PUT, and encoding the window again from the journal in that rare case, is not built.
+Once it is encoded, only its chunks are charged, which for telemetry are a third of its entries.
+Releasing those after the PUT, and encoding the window again from the journal in that rare case, is not built. A late first write could then replace an object that differs from it, unless both encodings are proved equal. Nor would it help
+the [test with a full journal](bugs/throttled-segments-merge.md): its 128 MiB of journal hold fewer windows than its memory does, and the journal cannot be released before the confirmation. This is from reading.

@@ -28,6 +28,18 @@ queries, on a busy machine; our bytes include 0.37 of footer.
 **That misses the goal of 1.5 times.** A row group is one segment's part of one window, here 3,400 rows, so each has its own dictionary and 19 footer entries.
 Against PyArrow row groups of that size, the five queries took 0.8 to 1.25 times as long, and read 0.7 to 1.05 times the bytes; the key took 1.65 times.
 
+With segments of 16 MB/s, a row group has about 12,000 rows. The same comparison for 480,000 rows in 40 slices, least of 25 queries; our bytes include the footer:
+
+| Column | Bytes a row | Typed Parquet | Time, ms | Typed Parquet | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| A double with two decimals | 1.89 | 1.52 | 11.0 | 6.4 | 1.72 |
+| A latitude | 6.42 | 3.83 | 10.4 | 7.0 | 1.50 |
+| A long | 1.53 | 1.80 | 5.0 | 4.5 | 1.11 |
+| A timestamp, with 250 rows a millisecond | 1.96 | 1.23 | 11.0 | 4.6 | 2.42 |
+| The key as a string | 0.20 | 0.08 | 7.1 | 6.0 | 1.17 |
+
+Three of five are now within 1.5 times the time. A slice is one row group so that a reader can fetch it alone, which bounds what this layout can gain.
+
 ## Values as columns
 
 The first plan was to rebuild a value from the declared Parquet columns and a residual. But a `DOUBLE` keeps neither `1.50` nor the size: the telemetry's fractions as doubles are as large as its rows.
@@ -50,6 +62,13 @@ Their CPU is in [chunk-encoder.md](chunk-encoder.md).
 **A wrong guess** was 1 µs to rebuild a row. The first rebuilder visited eleven objects for each of 57 fields, and took 3.5 µs beside 0.85 for rows, on a busy machine.
 One array for each column, linked steps and no storage for a column's constant start gave 2.8.
 
+**Replay.** `bench replay --payload telemetry --storage columns --rate 200000 --warmup 30s --duration 12s` gave 616 MB/s on a quiet 32-core machine, **against a goal of 1 GB/s**. It fetched and rebuilt 1.42 times the region,
+since a section has no page index, and kept about three cores busy, presumably because the reader's buffer holds few decoded slices. Rows outside a reader's keys are now skipped or not reached, and tables for residuals and digits took
+4 to 10% and 3 to 9% off a row, 13% together.
+
+**Declared columns and the saving.** A declared field is stored twice, so the saving of 35% depends on the declarations. Helsinki's positions with a speed, a latitude, a long, a timestamp and a string take 38.3 bytes as rows and 29.1 as columns (-24%);
+the latitude alone is 5.2. Bit widths rounded up to whole bytes, which zstd can then compress, gave 37.4 and 28.1 (-25%), and nothing for telemetry. That was not kept.
+
 ## Real events as rows
 
 `RowCompressor` alone stores real sets in 6 to 60% more than zstd, but the trial of a chunk's first page already avoided it. What remained was zstd's own choice of
@@ -61,6 +80,15 @@ parameters: below 256 KiB, level 1 takes shorter matches than above.
 | Delhi, Protobuf | 28.22 | 28.27 | 28.38 | **27.22** | 24.03 |
 
 The trial now has all three fast settings. Keys, offsets, times and the footer add 4.2 and 4.8 bytes an event to these.
+
+So a whole chunk is larger than one frame of its values alone, and smaller than one frame of the same content. With a new append time every 150 events, and rows of a key, an offset, a time, a length and a value:
+
+| Bytes an event | Chunk | Its offsets, times and keys | Level 1, values only | Level 1, whole rows |
+| --- | --- | --- | --- | --- |
+| Helsinki | 28.0 | 1.7, 2.0, 0.5 | 22.8 | 31.7 |
+| Delhi | 32.8 | 1.8, 2.1, 1.0 | 28.2 | 37.4 |
+
+Even level 9 would not pay for those columns in the first set, by the table above.
 
 ## Incremental reads
 

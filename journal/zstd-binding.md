@@ -34,5 +34,7 @@ Beside one thread that compresses 1 MiB pages, two runs each:
 The project uses zstd-jni 1.5.7-9, which has only JNI. It decodes a telemetry value in the same 1.9 µs on the busy test machine, and its dictionaries are as good.
 An application that forces 1.6 on its class path gets the critical calls back, for values that have no [template](templates.md).
 
+Servers also load LWJGL's JNI binding, for [the functions that take sequences](transcoding.md).
+
 **Not measured:** the slowdown itself, before or after. The AMD processors that were available have no such penalty, so the evidence is the register state above,
 and the one Intel run that selected JNI with the second flag and did not fall behind.
