@@ -1,7 +1,6 @@
 package io.tierstream.compression;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -10,13 +9,16 @@ import org.lwjgl.system.Configuration;
 import org.lwjgl.util.zstd.Zstd;
 
 /** Loads LWJGL's build of zstd, which exports the functions that take sequences. That of zstd-jni does not. Thread-safe. */
-final class SequenceLibrary {
+public final class SequenceLibrary {
     private static boolean loaded;
 
     private SequenceLibrary() {}
 
-    /** LWJGL's default directory has a predictable name, and processes that start together would replace each other's files in it. */
-    static synchronized void loadLibrary() {
+    /**
+     * Does nothing after its first success. It extracts the library to a private directory, since LWJGL's own has a predictable name, and
+     * processes that start together would replace each other's files there.
+     */
+    public static synchronized void loadLibrary() {
         if (loaded) {
             return;
         }
@@ -33,9 +35,11 @@ final class SequenceLibrary {
                     }
                 }
             }
-        } catch (IOException exception) {
-            throw new UncheckedIOException(
-                    "cannot extract zstd to java.io.tmpdir=" + System.getProperty("java.io.tmpdir"), exception);
+        } catch (IOException | LinkageError failure) {
+            throw new IllegalStateException(
+                    "cannot load LWJGL's zstd library through java.io.tmpdir=%s: %s"
+                            .formatted(System.getProperty("java.io.tmpdir"), failure),
+                    failure);
         }
     }
 }

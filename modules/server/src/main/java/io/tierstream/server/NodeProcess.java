@@ -3,6 +3,7 @@ package io.tierstream.server;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.internal.PlatformDependent;
+import io.tierstream.compression.SequenceLibrary;
 import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.controller.ratis.RatisConfig;
@@ -331,6 +332,7 @@ public final class NodeProcess implements AutoCloseable {
         if (!config.hasRole(Role.STORE)) {
             return null;
         }
+        SequenceLibrary.loadLibrary(); // A failure at its first use would stop the node under load.
         var objectStore = openBuckets(config, resources, problems);
         // Reports a wrong setting now, and loads the SDK, which takes over a second, before the first upload.
         var _ = objectStore.listKeys("start-up-check/", "").exceptionally(failure -> {
