@@ -49,7 +49,7 @@ final class FieldDecoder {
             selectText(format);
         }
         long digitCount = decimal ? Math.min(format, 1) : format;
-        for (int group = 0; group * HEX_GROUP_DIGITS < digitCount; group++) {
+        for (int group = 0; (long) group * HEX_GROUP_DIGITS < digitCount; group++) {
             numbers[group].readEntry(keyNumber);
         }
     }
