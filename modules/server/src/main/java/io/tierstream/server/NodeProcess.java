@@ -3,8 +3,8 @@ package io.tierstream.server;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.internal.PlatformDependent;
-import io.tierstream.compression.SequenceLibrary;
 import io.tierstream.client.reader.ReadMemory;
+import io.tierstream.compression.SequenceLibrary;
 import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.controller.ratis.RatisConfig;
 import io.tierstream.controller.ratis.RatisConsensus;
