@@ -110,7 +110,7 @@ final class SegmentQueue {
     }
 
     /** Reads a field in each cache line that an append uses, for a {@link Prefetcher}. */
-    long loadFields() {
+    int loadFields() {
         return attempt + (scheduled ? 1 : 0) + (tail == null ? 0 : 1) + (lastRefusal == null ? 0 : 1);
     }
 
