@@ -41,6 +41,9 @@ The merge releases an event when every other segment has shown a later one, its 
 | Containers push bounds behind the events | Saves half a round trip, and adds state to every subscription. Not built |
 | The controller's `AppendTimeBound` | A second old, and `confirm-clocks` can lower it, which would reorder delivered events |
 
+At first, every segment that was behind the newest event got a request, so busy streams asked all the time. Segments of 16 MB/s have events in nearly every push, and now get one only after 6 ms of silence.
+That was not measured by itself.
+
 A full journal refuses requests, which would have stopped a partition behind an idle segment for a whole outage of the object store. It now admits bounds at doubling intervals.
 
 Events with future append times wait for the clock. Raising the other segments' bounds to them would give every key of the stream, and of its containers, those wrong times.
@@ -70,12 +73,32 @@ The name extends the stream's, so rights by prefix need no change. A prefix cann
 
 ## Measurements
 
-The [figures](../docs/kafka-consumers.md#speed) miss the targets of a 30 ms p99 and 500 MB/s, and do not show that appends cost at most 3% more. The machine's CPUs waited 75 to 330 s for
-the host in each run, and the three runs without consumers already differ by 60% in container CPU. The two with similar steal used 4.1 and 4.5 cores, against 4.7 to 5.0 with consumers,
-which includes the pushes to a second tail reader. The watermarks were not measured by themselves.
+The first runs had 300 segments and 75 to 330 s of CPU steal each. Delivery had a p99 of 72 to 152 ms, and history ran at 143 to 300 MB/s, for ten consumers no faster than for one.
+On a quiet 32-core machine with 74 segments and fewer watermarks, one run had a p50 of 10.1 ms and a p99 of 20.9. History still ran at 237 to 258 MB/s.
 
-Ten consumers read history no faster than one. That suggests the turns: with 30 segments a partition, one reservation takes a node's whole budget. A reader's prefetched slices also
-leave only a third of its 24 MiB for decoding. Neither cause was isolated.
+| Change for history | Outcome |
+| --- | --- |
+| A read buffer of 128 MiB instead of 32 | 242 to 270 MB/s. The guess that decoding lacked parallelism was wrong, or not the limit |
+| Counters in the merge | It returned its reader's credit whenever one segment waited, so the others ran ahead until they filled the budget of 170 MB. A node decoded up to 370 MB in a second in which it delivered nothing, and then discarded it |
+| A credit for each segment, checked before a slice is fetched | Chosen. Ten consumers read all 10.3 million events at 658 MB/s from a cold start, against 100 before, and about a quarter of the decoding was wasted. Those two runs were on a busy machine, with 21% and 49% of steal |
+
+A gate before the decoding would keep more slices prefetched, but those could then hold the budget that the awaited one needs. A partition with one segment keeps the shared credit, which hides the object store's latency better.
+
+## A default for ordered streams
+
+| Option | Verdict |
+| --- | --- |
+| Partitions by the hash of the key | Every partition would read all segments, and a segment would need a count for each. Lag and key pruning would be lost |
+| Even ranges of the first byte | Real keys share a prefix, so one partition would get all events, and every stream would start with idle segments |
+| Add partitions as the stream splits | Each change renumbers the offsets, so running groups would read their history again |
+| One partition, and `--topic-partitions` divides the present segments on request | Chosen. The user needs to know no key |
+
+## Administration
+
+- **DeleteRecords** names an offset for each partition, but events expire by one time for the stream. So the start offsets are part of the `Topic`, and the listener hides what precedes them.
+  A table would have avoided the controller, but belongs to one principal. The stream is truncated once every partition has one.
+- **The greatest timestamp** is in no index. The last 1,000 records give a bound, and searches by time raise it.
+- **Partitions of a `partitioned` stream** stay fixed. A native writer's resend would go to another partition, which has no entry for it, and be stored twice.
 
 ## Checks
 

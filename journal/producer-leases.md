@@ -42,6 +42,24 @@ The first version lacked them, and `KafkaDifferentialIT` failed: after any chang
 
 A session's epoch is the version of its first update, so it needs no controller.
 
+## Measurements
+
+`bench ingest --payload telemetry --rate 600000 --target tierstream-kafka --routing ordered --kafka-set producer.compression.type=lz4` on a quiet 32-core machine: 12 Java producers with
+`linger.ms=5`, and 4 Kafka consumers. Single runs of 15 s after 20 s.
+
+| Version | p50, ms | p99, ms | Server cores | Of the containers; listeners; tiering | Bytes on the wire |
+| --- | --- | --- | --- | --- | --- |
+| Three round trips, plain values | 39 | 241 | 16.1 | 5.1; 4.9; 2.3 | 3,502 |
+| Leases, and values packed by the listener | 9.0 | 29.8 | 12.0 | 1.7; 4.5; 2.5 | 2,328 |
+
+The lease and the packing were not timed apart. The second row also has the [fewer watermarks](kafka-consumers.md#watermarks), and both include about 1,100 bytes to the consumers. A run of the
+second design during which the host withheld 90 s of CPU fell 4 s behind for 15 s.
+
+Native writers had a p99 of 13 ms beside Kafka consumers, and the producer's linger adds up to 5, so about 18 ms is the floor. The listeners' loops do the rest. In a profile of the busy
+development machine, an event took them 0.9 µs to decompress and convert, 1.2 to copy and pack and 0.7 to send and acknowledge. By the code, it was copied to three new arrays. Fingerprints decode every value in tiering.
+
+Two changes followed from that. Records are converted in reused buffers, and partitions get their leaders in turn, where a hash could give one of three nodes most of them.
+
 ## Costs
 
 - A fingerprint object now has each event's sequence, in one to three bytes. Without it, a group that straddles the table's last sequence proves nothing.
@@ -56,3 +74,4 @@ A session's epoch is the version of its first update, so it needs no controller.
 - Refusals during a lookup took no time, so a producer used up its attempts before the lookup ended. They now wait for it.
 - One of 300 seeds skipped a gap that the old node had filled under its lease, after the new one had looked. Nothing was lost, but the epoch got `DUPLICATE_SEQUENCE_NUMBER` from then on.
   A gap now counts as permanent only after a new lookup.
+- One seed with killed listeners used up its attempts at a session whose update was stalled. A refusal now waits for the earlier batches.
