@@ -158,7 +158,7 @@ record RawKafkaClient(Address address) {
         return new RequestHeader(request.apiKey(), request.version(), "raw", 1);
     }
 
-    private AbstractResponse sendRequest(AbstractRequest request) {
+    AbstractResponse sendRequest(AbstractRequest request) {
         RequestHeader header = createHeader(request);
         byte[] frame = Utils.toArray(request.serializeWithHeader(header));
         ByteBuffer response = sendFrame(frame.length, frame);
