@@ -48,7 +48,9 @@ public final class OffsetQueries {
     private final Backend backend;
     private final SearchQueue searches;
     private final Map<Long, CompletableFuture<Layout>> startsByStreamId = new HashMap<>();
-    private final Map<Long, CompletableFuture<Layout>> confirmedLayoutsByStreamId = new HashMap<>();
+
+    /** Not by stream id, which a prefix topic shares with its stream. */
+    private final Map<String, CompletableFuture<Layout>> confirmedLayoutsByTopic = new HashMap<>();
 
     /** {@code layout} is that with which the offset was found. */
     record FoundOffset(Layout layout, Location location) {}
@@ -163,8 +165,8 @@ public final class OffsetQueries {
                                 return CompletableFuture.failedFuture(error);
                             }
                             long streamId = layout.stream().streamId();
-                            return confirmedLayoutsByStreamId
-                                    .computeIfAbsent(streamId, _ -> backend.confirmLayout(layout))
+                            return confirmedLayoutsByTopic
+                                    .computeIfAbsent(layout.stream().name(), _ -> backend.confirmLayout(layout))
                                     .thenCompose(confirmed -> confirmed.stream().streamId() == streamId
                                             ? CompletableFuture.failedFuture(error)
                                             : query.apply(confirmed));
