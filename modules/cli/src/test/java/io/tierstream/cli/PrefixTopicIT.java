@@ -67,8 +67,9 @@ class PrefixTopicIT {
 
     private static void createStream(String name, List<String> keys) throws IOException {
         CLUSTER.getCommands()
-                .runCommand("stream create %s --topic-boundary us/ --prefix-topic %1$s.eu=eu/ --prefix-topic %1$s.us=us/"
-                        .formatted(name))
+                .runCommand(
+                        "stream create %s --topic-boundary us/ --prefix-topic %1$s.eu=eu/ --prefix-topic %1$s.us=us/"
+                                .formatted(name))
                 .assertStatus(0);
         try (EventWriter writer = CLUSTER.getClient().createWriter(name)) {
             keys.forEach(key -> writer.append(key, new byte[1]).join());
@@ -78,17 +79,21 @@ class PrefixTopicIT {
     /** Asks for partition 0 of all {@code topics} in one request, until each has had an answer without an error. */
     private static List<Long> listEndOffsets(RawKafkaClient kafka, List<String> topics) {
         List<ListOffsetsTopic> targets = topics.stream()
-                .map(topic -> new ListOffsetsTopic().setName(topic).setPartitions(List.of(new ListOffsetsPartition().setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP))))
+                .map(topic -> new ListOffsetsTopic()
+                        .setName(topic)
+                        .setPartitions(
+                                List.of(new ListOffsetsPartition().setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP))))
                 .toList();
         Map<String, Long> offsetsByTopic = new HashMap<>();
         KafkaClients.waitUntil("the end offsets of " + topics, () -> {
-            var response = (ListOffsetsResponse) kafka.sendRequest(ListOffsetsRequest.Builder.forConsumer(
-                            false, IsolationLevel.READ_UNCOMMITTED)
-                    .setTargetTimes(targets)
-                    .build((short) 5));
+            var response = (ListOffsetsResponse)
+                    kafka.sendRequest(ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
+                            .setTargetTimes(targets)
+                            .build((short) 5));
             for (var topic : response.topics()) {
                 if (topic.partitions().getFirst().errorCode() == Errors.NONE.code()) {
-                    offsetsByTopic.putIfAbsent(topic.name(), topic.partitions().getFirst().offset());
+                    offsetsByTopic.putIfAbsent(
+                            topic.name(), topic.partitions().getFirst().offset());
                 }
             }
             return offsetsByTopic.size() == topics.size();
