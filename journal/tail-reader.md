@@ -53,6 +53,25 @@ A quiet 32-core machine, 1,600,000 events/s, one run each. The second also has t
 | Polling threads, with verification | 1.09 | 1.61 |
 | Young collections in the generator's process | 0.65 in an earlier run | 0.05 |
 
+A later run at 1,800,000 events/s without steal had 0.74 and 1.65 cores. That is 1.33 µs for each event, and **misses** the aim of 1.0. By profiles of a busy machine, decoding takes about 0.45 of it, the kernel's
+copies and wake-ups 0.28, locating and copying records 0.2, and the benchmark's verification and latency records 0.2. With the decoder at [its roofline](templates.md#the-second-pass) the sum would be 1.1, so the rest
+needs the polling thread to read the sockets itself, which was not built.
+
+## Other payloads
+
+One run each on that machine, 14 s after 16, with the cursor but before tiering's transcoder.
+
+| Load | Append p50; p99, ms | Tail p99 | Server cores | Generator cores |
+| --- | --- | --- | --- | --- |
+| Random values, 600,000/s | 8.1; 30.0 | 34.8 | 7.5 | 4.2 |
+| The same on `a72a80b2` | 11.8; 22.3 | 24.5 | 6.8 | 3.6 |
+| `logs`, 1,200,000/s | 8.3; 21.5 | 23.9 | 11.3 | 10.5 |
+| Transit positions, 1,500,000/s | 6.8; 14.8 | 16.8 | 7.9 | 7.0 |
+| Protocol buffers, 1,500,000/s | 8.9; 19.3 | 20.6 | 7.5 | 5.5 |
+
+Random values cost more because of requests, not because of a codec. The median event waits 2.5 ms in its writer instead of 5.8, loopback carries 221,000 packets a second instead of 133,000, and the containers' system time is 1.17 cores
+instead of 0.65. The [request interval](batching.md) counts events and not their bytes, so it is the same as for packed values of a quarter of the size. Both builds keep the disk over 80% busy, at 2 GB/s.
+
 ## The benchmark's own work
 
 - Verification compared each key with a table of 40,000 arrays, at two cache misses. It now compares the digits with the key's index, and parses the stamp a word at a time.
