@@ -172,6 +172,8 @@ Both remaining misses were in the stage `sync`: with three replicas, the one dis
 - The guaranteed 32 MiB/s applied to each container, which is 400 MB/s for twelve. It now applies to a node.
 - A paused connection was expected to send as much as before its pause, 32 KiB, but had a window of 128 KiB.
 
+**These three changes were not measured on real processes.** In the second run no paced group completed a replay within its 8 s, against 11 replays on fewer segments in the first. The time slices may be why.
+
 ## Open
 
 - **Events of several MB are not fragmented.** The gate admits one at a time to a container, but each still occupies its log and the replicas in one piece. Their outliers are loop steps of 5 to 30 ms, and syncs of up to 34 ms.

@@ -109,3 +109,8 @@ With this many streams a node's garbage collections take 11 to 50 ms, about ever
 `--retention D` gives every stream that retention, and waits until all are empty instead of reading them. With
 `--rate 10000 --duration 120s --retention 30s --set catalog.deletion-delay=10s`, on 16 overloaded cores, `expiry_s` was 158 for 106,750
 streams, and no start time was early. That time is the retention, one pass of the controller and one `catalog.interval`.
+
+## With the position barrier
+
+A creation is now confirmed only after every live node has synced its position file, in rounds that concurrent changes share. One run at `df3d0888` on a quiet 32-core machine, with 10,000 streams and 50
+creations a second, had 25 ms at the median and 56 ms at p99 from a creation to its first acknowledgement. So the barrier was left as it is. A run with 100,000 streams was ended before its report.
