@@ -64,7 +64,7 @@ One array for each column, linked steps and no storage for a column's constant s
 
 **Replay.** `bench replay --payload telemetry --storage columns --rate 200000 --warmup 30s --duration 12s` gave 616 MB/s on a quiet 32-core machine, **against a goal of 1 GB/s**. It fetched and rebuilt 1.42 times the region,
 since a section has no page index, and kept about three cores busy, presumably because the reader's buffer holds few decoded slices. Rows outside a reader's keys are now skipped or not reached, and tables for residuals and digits took
-4 to 10% and 3 to 9% off a row, 13% together.
+4 to 10% and 3 to 9% off a row, 13% together. After that the replay ran only on an overloaded machine, where it verified every event; its rate is not measured.
 
 **Declared columns and the saving.** A declared field is stored twice, so the saving of 35% depends on the declarations. Helsinki's positions with a speed, a latitude, a long, a timestamp and a string take 38.3 bytes as rows and 29.1 as columns (-24%);
 the latitude alone is 5.2. Bit widths rounded up to whole bytes, which zstd can then compress, gave 37.4 and 28.1 (-25%), and nothing for telemetry. That was not kept.
