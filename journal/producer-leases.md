@@ -58,7 +58,7 @@ second design during which the host withheld 90 s of CPU fell 4 s behind for 15 
 Native writers had a p99 of 13 ms beside Kafka consumers, and the producer's linger adds up to 5, so about 18 ms is the floor. The listeners' loops do the rest. In a profile of the busy
 development machine, an event took them 0.9 µs to decompress and convert, 1.2 to copy and pack and 0.7 to send and acknowledge. By the code, it was copied to three new arrays. Fingerprints decode every value in tiering.
 
-Two changes followed from that. Records are converted in reused buffers, and partitions get their leaders in turn, where a hash could give one of three nodes most of them.
+Two changes followed from that. Records are converted in reused buffers, and partitions get their leaders in turn, where a hash could give one of three nodes most of them. Neither has been measured, so the target of 20 ms is still missed.
 
 ## Costs
 
@@ -68,6 +68,9 @@ Two changes followed from that. Records are converted in reused buffers, and par
 - A lease covers one connection between two errors. `KafkaDifferentialIT` found that an old holder otherwise stores and acknowledges other records at sequences that a later one has used.
   That remains possible if a producer changes its node, returns within 2 s to the same connection without any error there, and reuses sequences. The records are then stored, or time out.
   Making every change of node wait for the old lease would exclude it, and add 2 s to each failover.
+
+A model tester saw one batch stored twice, from a Java producer with a delivery timeout of 2.5 s during pauses of nodes. That run had no client log. Later logs show that the client renumbers unanswered batches without
+any refusal from a node, when an error reaches a batch that has expired. That would explain it, but the one case was not traced.
 
 ## What the simulator found
 

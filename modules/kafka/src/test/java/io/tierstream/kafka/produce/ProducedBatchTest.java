@@ -54,7 +54,7 @@ class ProducedBatchTest {
                         ProducedBatch::getFirstSequence,
                         ProducedBatch::getEventCount,
                         ProducedBatch::getRecords)
-                .containsExactly((long) 7, (short) 1, 3, records.length, Bytes.wrap(ByteBufUtil.getBytes(expected)));
+                .containsExactly(7L, (short) 1, 3, records.length, Bytes.wrap(ByteBufUtil.getBytes(expected)));
     }
 
     @Property(tries = 200, seed = "2")
