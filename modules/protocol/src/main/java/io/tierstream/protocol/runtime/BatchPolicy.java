@@ -50,7 +50,7 @@ public final class BatchPolicy {
 
     private static final int SLOW_NETWORK_EXTRA_PERCENT = 150;
 
-    /** The interval between a replica's writes. Each costs 250 µs of CPU, whatever its size. See journal/commit-latency.md. */
+    /** The interval between a replica's writes. Each costs 250 µs of CPU, whatever its size. See journal/commit-path-at-full-rate.md. */
     private static final long MIN_WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private static final long MAX_WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
