@@ -1,5 +1,6 @@
 package io.tierstream.store.throttle;
 
+import java.util.Objects;
 import io.tierstream.protocol.runtime.BatchPolicy;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.store.throttle.InputGate.Input;
@@ -141,7 +142,7 @@ final class TurnQueue {
                 fullLanes.add(lane);
             } else {
                 Input input = lane.inputs.removeFirst();
-                Pause pause = pauses.remove(input);
+                Pause pause = Objects.requireNonNull(pauses.remove(input));
                 long plainBytes = Math.max(pause.plainBytes, pause.minPlainBytes);
                 lane.resumedBytes += pause.logBytes * plainBytes / Math.max(pause.plainBytes, 1);
                 expectedBytes += plainBytes;
