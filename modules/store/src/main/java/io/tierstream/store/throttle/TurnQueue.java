@@ -1,6 +1,5 @@
 package io.tierstream.store.throttle;
 
-import java.util.Objects;
 import io.tierstream.protocol.runtime.BatchPolicy;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.store.throttle.InputGate.Input;
@@ -10,6 +9,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
