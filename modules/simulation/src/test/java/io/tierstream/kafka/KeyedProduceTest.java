@@ -145,7 +145,6 @@ class KeyedProduceTest {
     void answersAReservedBatchBehindAPermanentGap() {
         assertThat(listeners.awaitResult(listeners.sendBatch(0, 0, 0, List.of(0))))
                 .isEqualTo(Errors.NONE);
-        listeners.world.runFor(Duration.ofSeconds(3)); // Without a lease, both batches wait for the table.
         var pipeline = new ProducePipeline(new SplittableRandom(1));
         pipeline.close();
         List.of(1, 2).forEach(sequence -> {
