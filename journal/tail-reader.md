@@ -72,6 +72,9 @@ One run each on that machine, 14 s after 16, with the cursor but before tiering'
 Random values cost more because of requests, not because of a codec. The median event waits 2.5 ms in its writer instead of 5.8, loopback carries 221,000 packets a second instead of 133,000, and the containers' system time is 1.17 cores
 instead of 0.65. The [request interval](batching.md) counts events and not their bytes, so it is the same as for packed values of a quarter of the size. Both builds keep the disk over 80% busy, at 2 GB/s.
 
+A later build had a p99 of 47 ms and 9.5 server cores for random values, with 0.8 cores of steal and a sync p99 of 34 ms. Weighing events by their size in the request interval was tried once, but that run had 3.9 cores of steal
+and a saturated disk, so it shows nothing, and the change was left out. `a72a80b2` has no `--payload-file`, and the two real sets **have not been run on it**.
+
 ## The benchmark's own work
 
 - Verification compared each key with a table of 40,000 arrays, at two cache misses. It now compares the digits with the key's index, and parses the stamp a word at a time.
