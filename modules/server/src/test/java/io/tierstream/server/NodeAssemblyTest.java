@@ -49,7 +49,14 @@ class NodeAssemblyTest {
 
         assertThat(loopNames)
                 .containsExactlyInAnyOrder(
-                        "control", "journal", "history", "forward", "retention", "container-0", "container-1");
+                        "control",
+                        "journal",
+                        "history",
+                        "forward",
+                        "retention",
+                        "latest",
+                        "container-0",
+                        "container-1");
         assertThat(status.containers()).isNotEmpty().allMatch(ContainerStatus::ready);
         assertThat(events).containsExactly("joined " + status.view().clusterId());
     }

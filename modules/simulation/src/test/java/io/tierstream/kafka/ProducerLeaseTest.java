@@ -52,11 +52,11 @@ class ProducerLeaseTest {
     @Test
     void releasesTheLeaseOfAnIdleProducer() {
         produceBatch(0, 0);
-        assertThat(fetchTable().entries()).anyMatch(entry -> entry.key().startsWith("leased/"));
+        assertThat(fetchTable().entries()).anyMatch(entry -> entry.key().startsWith("leased-"));
 
         listeners.world.runFor(Duration.ofSeconds(3));
 
-        assertThat(fetchTable().entries()).noneMatch(entry -> entry.key().startsWith("leased/"));
+        assertThat(fetchTable().entries()).noneMatch(entry -> entry.key().startsWith("leased-"));
     }
 
     @ParameterizedTest

@@ -164,7 +164,7 @@ public record MetadataRequests(Backend backend) {
                     .forEach(node -> response.brokers()
                             .add(new DescribeClusterBroker()
                                     .setBrokerId(node.nodeId())
-                                    .setHost(node.address().host())
+                                    .setHost(node.getExternalAddress().host())
                                     .setPort(node.kafkaPort())
                                     .setRack(node.zone())));
             return request.includeClusterAuthorizedOperations()

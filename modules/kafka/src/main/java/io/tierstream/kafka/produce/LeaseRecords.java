@@ -20,7 +20,8 @@ import java.util.concurrent.CompletableFuture;
  * table cannot release its lease there, so it reports in a second table how much of it it has used. Confined to its event loop.
  */
 final class LeaseRecords {
-    private static final String KEY_PREFIX = "leased/";
+    /** Has no slash, which would make the key an offset that needs the read right. */
+    private static final String KEY_PREFIX = "leased-";
 
     /** Stands for the leases beyond {@link #MAX_COUNT}. */
     private static final String MERGED_KEY = KEY_PREFIX + "merged";
