@@ -11,8 +11,8 @@ two network stages took five times a bare round trip. Each cluster below was sta
 | 2 | 24; 16 with 8 | What does the full size add? | 1.6 |
 | 3 | 24; 32 with 6 | Do 24 servers pass as much as the same machines in four clusters of six? Which poll delay matters? | 0.4 |
 | 4 | 24; 32 with 6 | Is the p99 lower if only the fastest servers own segments? | 1.0 |
-| 5 | 6, at 500,000 events/s; 8 with 6 | Does the count of containers now settle, also after the loss of a server? | |
-| 6 | 24; 32 with 6 | Does the result hold for ten minutes, through the loss of a server? | |
+| 5 | 6, at 500,000 events/s; 8 with 6 | Does the count of containers now settle, also after the loss of a server? | 0.9 |
+| 6 | 24; 32 with 6 | Does the result hold for ten minutes, through the loss of a server? | 0.4 |
 
 ## Method
 
@@ -98,7 +98,8 @@ In cluster 1, the controller packed 500,000 events/s on three of six servers, wh
 four or more. The count changed ten times in five minutes. A mean of 7 ms leaves nothing of 20 once a writer's round takes 8.
 
 The count now also keeps load times delay under 640 KiB for each store. That gives three stores for 400,000 events/s at the 3 ms of one machine, and five for 500,000 at 4.5 ms.
-Clusters 3 and 4 were late enough to use all stores anyway, so only `HealthTest` shows this rule's effect.
+In cluster 5, the count stayed between four and six, and changed four times in two minutes. Its p99 was 78 ms, beside a bare round trip of 12 and 42, so the rule's gain in latency is not measured.
+The server that was killed there had just lost its segments.
 
 ## Wrong guesses
 
@@ -119,3 +120,12 @@ Cluster 3, with `bench fleet` and no machine left out. The overloaded runs measu
 
 24 servers passed 113% of the sum of the four, and 83% of four times the best. The best had no steal on any server, and each of the others had one that lost 1.2 to 3.3 cores.
 The small ones ran together so that the hosts were equally busy; one by itself may pass more. Their replays also kept up with the offered rate, 4,480,000 events/s together against 3,300,000, which favours the 24.
+
+## Ten minutes
+
+[`docs/fleet.md`](../docs/fleet.md) has the run of `52f49cf6` on cluster 6, and [where-time-goes.md](where-time-goes.md#24-servers-for-ten-minutes) its stages. It was the second attempt on those machines.
+The first lacked a short `controller.retention-grace-period`, so nothing was deleted, the emulators were full after 276 s, and writers were throttled to a stop. It has no verified result.
+Its kill, at 262 s, delayed appends for up to 573 ms.
+
+The bare round trips are from before the first attempt, 14 minutes before the second. Three more trials after it were discarded, because the machines did not start them together.
+The longer rounds were measured as a fixed 11 ms; the rule that chooses them was not timed against its parent.

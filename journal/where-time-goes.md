@@ -114,3 +114,28 @@ Each column is one run of the same command, and each cluster had new machines. A
   The writer's round adds 8, because a shorter one would send more packets still. 64 writers that each reach every loaded container cannot send fewer.
 
 The next design to try is fewer packets for each event: a writer sends to one node, which regroups the requests of many writers, or each gateway owns a few key ranges.
+
+## 24 servers for ten minutes
+
+`52f49cf6` with 32 generators, 300 ms object writes and one server killed; one run. Machine rows are of the median server. The tunnel's limit of 117 MB/s above [was a wrong guess](fleet-network.md#wrong-guesses).
+
+| | Now | Third cluster above |
+| --- | --- | --- |
+| Append, median and p99 in ms | 21; 76 | 37; 259 |
+| **The limit**: one bare round trip beside paced traffic | 2.1 to 3.1; 20 to 42 | Not measured there |
+| Worst window's p99; longest wait | 145; 922 | 334; 1,999 |
+| Generators' own p99: best, half, the last | 60; 63; 161 | 131; 140; 545 |
+| `client_queue` of a request's oldest event, median and p99 | 11.6; 17 | 8.1; 146 |
+| `container` | 1.2; 11 | 1.9; 26 |
+| `replica` | 4.4; 22 | 7.5; 53 |
+| `sync` | 1.9; 12 | 2.5; 20 |
+| `result`, on the best generator | 5.8; 21 | 10; 47 |
+| Computing: cores in the node | 1.3 | 1.7 |
+| Sending: cores outside the node, mostly the tunnel; MB/s; packets/s | 1.6; 91; 13,100 | Not recorded; 103; 26,800 |
+| On disk: busy; MB/s | 64%; 57 | 65%; 63 |
+| Waiting: cores idle; stolen | 4.0; 0.4 | 3.4; 1.2 |
+| Why the last were last | The two last generators lost 1.4 and 1.9 cores, and their own lag had a p99 of 44 and 31 ms | Generators that lost 2 to 4 cores |
+
+The machines were quieter and the generators twice as many, so the columns do not show what the build gained; halving the packets is the part that is the build's.
+Each of the two network stages has about the p99 of one bare round trip, which alone is the whole target. Of the median, 10 ms cross the network, and 6 wait for a round that a shorter one
+[would repay with more queueing](fleet-network.md#what-each-factor-gains). What remains ours is a request and a result for each writer, server and round.
