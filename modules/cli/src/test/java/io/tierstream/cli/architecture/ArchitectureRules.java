@@ -31,7 +31,17 @@ record ArchitectureRules(String rootPackage) {
             Map.entry("kafka", Set.of("protocol", "client", "kafkabatch")),
             Map.entry(
                     "server",
-                    Set.of("protocol", "client", "text", "http", "kafka", "iceberg", "journal", "store", "controller")),
+                    Set.of(
+                            "protocol",
+                            "compression",
+                            "client",
+                            "text",
+                            "http",
+                            "kafka",
+                            "iceberg",
+                            "journal",
+                            "store",
+                            "controller")),
             Map.entry("bench", Set.of("protocol", "client")),
             Map.entry("cli", Set.of("protocol", "client", "text", "server", "bench", "s3emulator")),
             Map.entry(
