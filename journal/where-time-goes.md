@@ -139,3 +139,42 @@ The next design to try is fewer packets for each event: a writer sends to one no
 The machines were quieter and the generators twice as many, so the columns do not show what the build gained; halving the packets is the part that is the build's.
 Each of the two network stages has about the p99 of one bare round trip, which alone is the whole target. Of the median, 10 ms cross the network, and 6 wait for a round that a shorter one
 [would repay with more queueing](fleet-network.md#what-each-factor-gains). What remains ours is a request and a result for each writer, server and round.
+
+## One machine, at the full rate
+
+`698e041a` passed 2,000,000 events/s in all three runs of 20 s after 25, with at most 0.02 cores of steal. [The manual](../docs/performance.md#ingest) has their latencies, the other rates and `a72a80b2`.
+Each cell has the three runs. Machine and pool rows are of the middle 12 s.
+
+| | 2,000,000/s | Before, at `6f29f53a`, of which 1,618,000/s passed |
+| --- | --- | --- |
+| CPU for each event; the limit is 7 µs | 11.2, 11.4, 11.6 µs | 16 µs |
+| `client_queue`, median and p99 in ms | 7.7, 6.1, 7.7; 14, 9.5, 30 | 31; 2,736 |
+| `container` | 1.2, 1.3, 1.2; 4.8, 7.1, 5.7 | 5.0; 39 |
+| `replica` | 0.9, 1.2, 0.9; 3.5, 5.3, 4.3 | 5.5; 46 |
+| `sync` | 2.6, 2.7, 2.7; 5.4, 6.0, 6.4 | 3.8; 19 |
+| `result` | 1.9, 2.1, 1.8; 8.2, 7.7, 14 | 11; 121 |
+| Computing | 17.7, 17.9, 18.2 cores | 22.1 |
+| Sending | 6.4, 4.7, 4.9 cores in the kernel; 1,910 MB/s in 137,000 packets/s | 3.4; 1,480 MB/s |
+| On disk | Busy 64, 68, 64% of the time; 1,180 MB/s | 69%; 890 MB/s |
+| Waiting | 7.0, 8.4, 8.0 cores idle; 10, 6, 8 threads without a core | 6.5; 17 |
+| Why the last were last | The p99 follows the generator's lag, whose p99 was 14, 3, 36 ms | A lag of 11.5 s |
+
+| Pool | Cores running | Threads on the run queue |
+| --- | --- | --- |
+| The generator's threads, with packing | 5.1, 5.3, 5.3 | 2.8, 1.4, 1.9 |
+| The writers' loops | 2.4, 2.7, 2.5 | 1.6, 1.0, 1.1 |
+| Readers | 2.7, 2.7, 2.7 | 3.0, 2.0, 2.3 |
+| The S3 emulator | 2.0, 0.5, 0.4 | 0.2, 0.2, 0.2 |
+| Tiering | 5.0, 5.3, 5.1 | 0.2, 0.1, 0.2 |
+| Containers and their side threads | 4.2, 4.0, 4.4 | 0.9, 0.5, 0.7 |
+| The journal | 1.5, 1.4, 1.5 | 0.5, 0.5, 0.5 |
+| Uploads | 0.5, 0.5, 0.6 | 0.6, 0.4, 0.6 |
+| The nodes' compilers | 0.6, 0.5, 0.5 | 0.1, 0.1, 0.1 |
+
+**What stands in the way is now waiting, more than CPU for each event.** The median second has a p99 of 21 to 25 ms, the best 17, and the worst of each run 70, 48 and 253.
+
+- The median append takes 11 ms, of which 6 to 8 are in the writer's queue. A shorter round [costs the loops CPU for each request](writer-backlog.md#the-roofline-of-a-loop).
+- Three quarters of the threads without a core are in the generator's process, while 7 or 8 cores idle. Earlier runs found the slowest appends in [client loops that had no core](commit-path-at-full-rate.md#what-stands-in-the-way); these runs did not trace them.
+- The second of 253 ms was the first measured one, as was one of 170 ms at 1,800,000/s. That is three seconds after the first table commit is due, which is the suspect, but was not isolated here.
+
+The next measurement is the generator on its own cores, which [was steadiest](writer-backlog.md#scheduling) in a short trial, and a longer run to separate the first table commit from later ones.
