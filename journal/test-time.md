@@ -36,3 +36,7 @@ Maven started only after those of its dependencies, in four JVMs. A node's start
 
 So the engines have a class each, the simulation module has its own stage, and functional tests start their nodes without the warm-up. The long fault runs and the seed sweep moved to `bin/test --long`. No test
 was dropped, and no limit changed. Running the deterministic tests beside the multi-process ones at a lower priority was rejected: they share physical cores, and the first attempt at that overlap failed.
+
+The sweep first ran beside the long fault runs. On a machine that lost 25 to 47% of its CPU to other tenants, two runs then had two timeouts each, in four different classes, so the stages now run in sequence.
+`bin/test` took 16 minutes there, and misses its 10. `BenchTieringIT.losesNothingAndServesReadsThroughAFailoverWithAFullJournal` exceeded its 180 s there too. Its command takes 112 and 113 s on a quiet machine, against 77 s
+for the whole test on `e13f6bd6`. Half of that is the drain of the writers' backlog; why it has become slower is not known.
