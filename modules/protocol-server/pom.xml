@@ -11,7 +11,7 @@
     </parent>
 
     <artifactId>tierstream-protocol-server</artifactId>
-    <description>The part of the protocol's packages that only servers use: access control, and the storage interfaces.</description>
+    <description>What only servers share: access control, storage interfaces and dictionary training.</description>
 
     <properties>
         <!-- The client's tests use it through the testkit. -->

@@ -15,7 +15,7 @@ import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Storage;
 import io.tierstream.protocol.model.StreamConfig;
-import io.tierstream.protocol.template.TemplateTrainer;
+import io.tierstream.protocolserver.dictionary.TemplateTrainer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.tierstream.cli;
 
-import io.tierstream.protocol.log.TieringResult;
-import io.tierstream.protocol.log.TieringResult.Outcome;
+import io.tierstream.protocolserver.log.TieringResult;
+import io.tierstream.protocolserver.log.TieringResult.Outcome;
 import io.tierstream.server.OfflineProcess;
 import io.tierstream.server.config.NodeConfig;
 import io.tierstream.text.EventPrinter;

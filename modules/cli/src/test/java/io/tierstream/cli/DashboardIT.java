@@ -12,7 +12,7 @@ import io.tierstream.cli.cluster.TemporaryCluster;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.client.WriterOptions;
-import io.tierstream.protocol.netty.LoopbackPorts;
+import io.tierstream.protocolserver.netty.LoopbackPorts;
 import io.tierstream.testkit.MinioServer;
 import java.io.IOException;
 import java.net.URI;

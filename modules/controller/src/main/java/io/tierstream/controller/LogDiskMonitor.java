@@ -1,8 +1,8 @@
 package io.tierstream.controller;
 
 import io.tierstream.protocol.model.ProblemCode;
-import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.ProblemRegistry;
+import io.tierstream.protocolserver.runtime.ConsensusLog;
 import java.util.concurrent.TimeUnit;
 
 /**

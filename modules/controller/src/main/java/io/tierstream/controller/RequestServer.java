@@ -11,7 +11,7 @@ import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
-import io.tierstream.protocol.security.AuditLog;
+import io.tierstream.protocolserver.security.AuditLog;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;

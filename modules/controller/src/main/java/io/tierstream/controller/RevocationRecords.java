@@ -12,7 +12,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.TokenTable;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.EventLoop;
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;

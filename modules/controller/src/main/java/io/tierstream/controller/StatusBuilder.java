@@ -12,7 +12,7 @@ import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
-import io.tierstream.protocol.runtime.ConsensusLog;
+import io.tierstream.protocolserver.runtime.ConsensusLog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -22,7 +22,7 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ProblemRegistry;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
-import io.tierstream.protocol.security.AccessControl;
+import io.tierstream.protocolserver.security.AccessControl;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -38,7 +38,7 @@ import io.tierstream.protocol.model.Extent;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
-import io.tierstream.protocol.runtime.ConsensusLog;
+import io.tierstream.protocolserver.runtime.ConsensusLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -16,7 +16,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.Token;
 import io.tierstream.protocol.model.TokenInfo;
 import io.tierstream.protocol.model.TokenTable;
-import io.tierstream.protocol.security.AccessControl;
+import io.tierstream.protocolserver.security.AccessControl;
 import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;

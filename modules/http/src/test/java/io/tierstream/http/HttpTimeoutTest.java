@@ -10,7 +10,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.runtime.EventLoop;
-import io.tierstream.protocol.security.EdgeSecurity;
+import io.tierstream.protocolserver.security.EdgeSecurity;
 import io.tierstream.testkit.SimulatedProcess;
 import io.tierstream.testkit.SimulatedWorld;
 import java.time.Duration;

@@ -13,7 +13,7 @@ import io.tierstream.chunk.EncodedChunk;
 import io.tierstream.chunk.SliceInput;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
-import io.tierstream.protocol.runtime.ObjectRange;
+import io.tierstream.protocolserver.runtime.ObjectRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

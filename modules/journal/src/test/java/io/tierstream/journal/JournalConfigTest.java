@@ -3,7 +3,7 @@ package io.tierstream.journal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.tierstream.protocol.log.ContainerLog;
+import io.tierstream.protocolserver.log.ContainerLog;
 import org.junit.jupiter.api.Test;
 
 class JournalConfigTest {

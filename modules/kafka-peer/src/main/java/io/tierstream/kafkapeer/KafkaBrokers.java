@@ -9,7 +9,7 @@ import io.tierstream.cli.cluster.Directories;
 import io.tierstream.cli.cluster.Polling;
 import io.tierstream.client.ClientOptions;
 import io.tierstream.protocol.model.Address;
-import io.tierstream.protocol.netty.LoopbackPorts;
+import io.tierstream.protocolserver.netty.LoopbackPorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

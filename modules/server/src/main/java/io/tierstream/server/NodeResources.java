@@ -1,10 +1,10 @@
 package io.tierstream.server;
 
-import io.tierstream.protocol.runtime.ConsensusLog;
-import io.tierstream.protocol.runtime.Disk;
 import io.tierstream.protocol.runtime.EventLoop;
-import io.tierstream.protocol.runtime.ObjectStore;
 import io.tierstream.protocol.runtime.ServiceRegistry;
+import io.tierstream.protocolserver.runtime.ConsensusLog;
+import io.tierstream.protocolserver.runtime.Disk;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

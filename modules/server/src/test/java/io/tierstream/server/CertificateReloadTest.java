@@ -3,7 +3,7 @@ package io.tierstream.server;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierstream.protocol.netty.LoopbackPorts;
+import io.tierstream.protocolserver.netty.LoopbackPorts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -3,7 +3,7 @@ package io.tierstream.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tierstream.protocol.netty.LoopbackPorts;
+import io.tierstream.protocolserver.netty.LoopbackPorts;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;

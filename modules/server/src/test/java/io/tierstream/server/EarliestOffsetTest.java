@@ -2,7 +2,7 @@ package io.tierstream.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierstream.protocol.netty.LoopbackPorts;
+import io.tierstream.protocolserver.netty.LoopbackPorts;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -17,7 +17,7 @@ import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.Token;
 import io.tierstream.protocol.model.TokenInfo;
-import io.tierstream.protocol.netty.LoopbackPorts;
+import io.tierstream.protocolserver.netty.LoopbackPorts;
 import io.tierstream.store.catalog.CatalogManifest;
 import io.tierstream.store.index.FrameCodec;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
-import io.tierstream.protocol.netty.LoopbackPorts;
+import io.tierstream.protocolserver.netty.LoopbackPorts;
 import io.tierstream.s3emulator.S3Emulator;
 import io.tierstream.s3emulator.S3EmulatorClient;
 import io.tierstream.server.config.NodeConfig;

@@ -8,7 +8,7 @@ import io.tierstream.protocol.model.Permission;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.Token;
-import io.tierstream.protocol.netty.LoopbackPorts;
+import io.tierstream.protocolserver.netty.LoopbackPorts;
 import java.io.DataInputStream;
 import java.net.Socket;
 import java.nio.ByteBuffer;

@@ -15,7 +15,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Permission;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.netty.LoopbackPorts;
+import io.tierstream.protocolserver.netty.LoopbackPorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

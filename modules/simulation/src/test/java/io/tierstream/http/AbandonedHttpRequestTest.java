@@ -17,7 +17,7 @@ import io.tierstream.protocol.message.GroupMessage.ListGroups;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.runtime.EventLoop;
-import io.tierstream.protocol.security.EdgeSecurity;
+import io.tierstream.protocolserver.security.EdgeSecurity;
 import io.tierstream.simulation.ScriptedCluster;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.store.config.StoreConfig;

@@ -29,7 +29,7 @@ import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.DelegatingLoop;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
-import io.tierstream.protocol.security.EdgeSecurity;
+import io.tierstream.protocolserver.security.EdgeSecurity;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

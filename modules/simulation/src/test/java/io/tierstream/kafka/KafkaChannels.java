@@ -5,7 +5,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.tierstream.kafka.backend.KafkaLoop;
 import io.tierstream.kafka.connection.KafkaConnection;
 import io.tierstream.kafka.group.GroupRequests;
-import io.tierstream.protocol.security.EdgeSecurity;
+import io.tierstream.protocolserver.security.EdgeSecurity;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;

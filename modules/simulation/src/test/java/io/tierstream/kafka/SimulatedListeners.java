@@ -16,7 +16,7 @@ import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.StreamConfig;
-import io.tierstream.protocol.security.EdgeSecurity;
+import io.tierstream.protocolserver.security.EdgeSecurity;
 import io.tierstream.simulation.ScriptedCluster;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.simulation.cluster.SimulatedNode;

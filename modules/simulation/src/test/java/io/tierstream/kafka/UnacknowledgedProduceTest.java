@@ -12,7 +12,7 @@ import io.tierstream.kafka.group.GroupRequests;
 import io.tierstream.kafka.produce.ProducerPool;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.StreamConfig;
-import io.tierstream.protocol.security.SimulatedToken;
+import io.tierstream.protocolserver.security.SimulatedToken;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.Collections;

@@ -12,7 +12,7 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Generations;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.testkit.SimulatedObjectStore;

@@ -7,7 +7,7 @@ import io.tierstream.client.ReaderOptions;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.simulation.swarm.Choices;
 import io.tierstream.store.catalog.ObjectKeys;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import io.tierstream.server.objectstore.BucketSet;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.store.catalog.ObjectKeys;

@@ -1,6 +1,5 @@
 package io.tierstream.store;
 
-import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.ContainerStatus;
@@ -9,6 +8,7 @@ import io.tierstream.protocol.model.WorkReport.Commits;
 import io.tierstream.protocol.model.WorkReport.Delays;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ServiceRegistry;
+import io.tierstream.protocolserver.log.ContainerLog;
 import io.tierstream.store.append.WriterMemory;
 import io.tierstream.store.catalog.BucketAccess;
 import io.tierstream.store.config.StoreConfig;

@@ -30,7 +30,7 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterSession;
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import io.tierstream.store.catalog.CatalogManifest;
 import io.tierstream.store.catalog.FenceKeys;
 import io.tierstream.store.config.CatalogConfig;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.tierstream.protocol.log.ContainerLog;
-import io.tierstream.protocol.log.ContainerLog.Listener;
-import io.tierstream.protocol.log.ContainerLog.Space;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocolserver.log.ContainerLog;
+import io.tierstream.protocolserver.log.ContainerLog.Listener;
+import io.tierstream.protocolserver.log.ContainerLog.Space;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -7,7 +7,7 @@ import io.tierstream.protocol.message.RetentionMessage.ExpireStream;
 import io.tierstream.protocol.message.SegmentMessage.FlushStream;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.WriterSession;
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.config.StoreConfig;
 import java.lang.reflect.Proxy;

@@ -1,6 +1,6 @@
 package io.tierstream.testkit;
 
-import io.tierstream.protocol.netty.LoopbackPorts;
+import io.tierstream.protocolserver.netty.LoopbackPorts;
 import java.io.File;
 import java.io.IOException;
 import java.net.HttpURLConnection;

@@ -2,8 +2,8 @@ package io.tierstream.testkit;
 
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.RaftVoter;
-import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocolserver.runtime.ConsensusLog;
 import io.tierstream.testkit.SimulatedProcess.Listener;
 import java.time.Duration;
 import java.util.ArrayDeque;

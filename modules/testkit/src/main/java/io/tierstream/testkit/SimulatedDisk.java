@@ -2,9 +2,9 @@ package io.tierstream.testkit;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.tierstream.protocol.runtime.Disk;
-import io.tierstream.protocol.runtime.Disk.FileInfo;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocolserver.runtime.Disk;
+import io.tierstream.protocolserver.runtime.Disk.FileInfo;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;

@@ -4,7 +4,7 @@ import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.netty.LoopbackPorts;
+import io.tierstream.protocolserver.netty.LoopbackPorts;
 import io.tierstream.server.config.NodeConfig;
 import io.tierstream.server.config.Setting;
 import io.tierstream.server.config.Settings;

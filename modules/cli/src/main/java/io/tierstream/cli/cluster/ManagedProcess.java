@@ -2,7 +2,7 @@ package io.tierstream.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tierstream.protocol.netty.LoopbackPorts;
+import io.tierstream.protocolserver.netty.LoopbackPorts;
 import io.tierstream.server.config.NodeConfig;
 import java.io.File;
 import java.io.IOException;

@@ -16,23 +16,26 @@ record ArchitectureRules(String rootPackage) {
     /** The modules that each module may use. Nothing is implied transitively, although Maven would compile it. */
     private static final Map<String, Set<String>> ALLOWED_DEPENDENCIES = Map.ofEntries(
             Map.entry("protocol", Set.of()),
+            Map.entry("protocolserver", Set.of("protocol")),
             Map.entry("s3emulator", Set.of()),
             Map.entry("compression", Set.of()),
-            Map.entry("chunk", Set.of("protocol", "compression")),
-            Map.entry("testkit", Set.of("protocol")),
-            Map.entry("journal", Set.of("protocol")),
-            Map.entry("controller", Set.of("protocol")),
+            Map.entry("chunk", Set.of("protocol", "protocolserver", "compression")),
+            Map.entry("testkit", Set.of("protocol", "protocolserver")),
+            Map.entry("journal", Set.of("protocol", "protocolserver")),
+            Map.entry("controller", Set.of("protocol", "protocolserver")),
             Map.entry("client", Set.of("protocol", "chunk")),
             Map.entry("kafkabatch", Set.of("protocol")),
-            Map.entry("store", Set.of("protocol", "chunk", "kafkabatch")),
+            Map.entry("store", Set.of("protocol", "protocolserver", "chunk", "kafkabatch")),
             Map.entry("text", Set.of("protocol", "client")),
-            Map.entry("http", Set.of("protocol", "client", "text")),
-            Map.entry("iceberg", Set.of("protocol", "chunk", "client")),
-            Map.entry("kafka", Set.of("protocol", "client", "kafkabatch")),
+            Map.entry("http", Set.of("protocol", "protocolserver", "client", "text")),
+            Map.entry("iceberg", Set.of("protocol", "protocolserver", "chunk", "client")),
+            Map.entry("kafka", Set.of("protocol", "protocolserver", "client", "kafkabatch")),
             Map.entry(
                     "server",
                     Set.of(
                             "protocol",
+                            "protocolserver",
+                            "chunk",
                             "compression",
                             "client",
                             "text",
@@ -43,10 +46,19 @@ record ArchitectureRules(String rootPackage) {
                             "store",
                             "controller")),
             Map.entry("bench", Set.of("protocol", "client")),
-            Map.entry("cli", Set.of("protocol", "client", "text", "server", "bench", "s3emulator")),
+            Map.entry("cli", Set.of("protocol", "protocolserver", "client", "text", "server", "bench", "s3emulator")),
             Map.entry(
                     "simulation",
-                    Set.of("protocol", "chunk", "journal", "store", "controller", "server", "client", "testkit")));
+                    Set.of(
+                            "protocol",
+                            "protocolserver",
+                            "chunk",
+                            "journal",
+                            "store",
+                            "controller",
+                            "server",
+                            "client",
+                            "testkit")));
 
     private static final Set<String> STATE_MACHINE_MODULES =
             Set.of("journal", "kafka", "kafkabatch", "store", "controller", "client");

@@ -8,7 +8,7 @@ import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.runtime.Connection;
-import io.tierstream.protocol.runtime.RecoveryAdvice;
+import io.tierstream.protocolserver.runtime.RecoveryAdvice;
 import java.util.List;
 import java.util.Set;
 

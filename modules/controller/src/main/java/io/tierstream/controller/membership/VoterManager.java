@@ -18,7 +18,7 @@ import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.RaftVoter;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.runtime.ConsensusLog;
+import io.tierstream.protocolserver.runtime.ConsensusLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

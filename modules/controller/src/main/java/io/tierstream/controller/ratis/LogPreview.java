@@ -1,7 +1,7 @@
 package io.tierstream.controller.ratis;
 
 import io.tierstream.protocol.message.ControllerMessage.LogVerdict;
-import io.tierstream.protocol.runtime.ConsensusLog;
+import io.tierstream.protocolserver.runtime.ConsensusLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.tierstream.controller.ratis;
 
-import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocolserver.runtime.ConsensusLog;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;

@@ -4,7 +4,7 @@ import io.tierstream.protocol.message.ControllerMessage.RaftMethod;
 import io.tierstream.protocol.message.ControllerMessage.RaftReply;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.Bytes;
-import io.tierstream.protocol.runtime.ConsensusLog;
+import io.tierstream.protocolserver.runtime.ConsensusLog;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.tierstream.protocol.message.ControllerMessage.LogVerdict;
 import io.tierstream.protocol.message.ControllerMessage.VoterState;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.RaftVoter;
-import io.tierstream.protocol.runtime.RecoveryAdvice;
+import io.tierstream.protocolserver.runtime.RecoveryAdvice;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashSet;

@@ -10,7 +10,7 @@ import io.tierstream.protocol.message.SegmentMessage.SegmentTails;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.rpc.ContainerClient;
-import io.tierstream.protocol.runtime.ConsensusLog;
+import io.tierstream.protocolserver.runtime.ConsensusLog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.tierstream.controller.state;
 
-import static io.tierstream.protocol.runtime.Invariants.checkInvariant;
+import static io.tierstream.protocolserver.runtime.Invariants.checkInvariant;
 
 import io.tierstream.controller.state.Command.AddStream;
 import io.tierstream.controller.state.Command.ChangeStreamConfig;

@@ -3,7 +3,7 @@ package io.tierstream.controller.ratis;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierstream.protocol.runtime.ConsensusLog;
+import io.tierstream.protocolserver.runtime.ConsensusLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

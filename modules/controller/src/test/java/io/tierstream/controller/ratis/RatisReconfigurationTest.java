@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierstream.protocol.message.ControllerMessage.RaftMethod;
 import io.tierstream.protocol.message.ControllerMessage.RaftReply;
 import io.tierstream.protocol.model.RaftVoter;
-import io.tierstream.protocol.runtime.ConsensusLog;
+import io.tierstream.protocolserver.runtime.ConsensusLog;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

@@ -3,8 +3,8 @@ package io.tierstream.journal.disk;
 import static io.tierstream.journal.disk.FileDisk.BLOCK_BYTES;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.protocol.runtime.Disk;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocolserver.runtime.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

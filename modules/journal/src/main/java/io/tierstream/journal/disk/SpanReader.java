@@ -4,7 +4,7 @@ import static io.tierstream.journal.disk.FileDisk.BLOCK_BYTES;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.tierstream.protocol.runtime.Disk.Span;
+import io.tierstream.protocolserver.runtime.Disk.Span;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -1,14 +1,14 @@
 package io.tierstream.journal.log;
 
-import static io.tierstream.protocol.runtime.Invariants.checkInvariant;
+import static io.tierstream.protocolserver.runtime.Invariants.checkInvariant;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.Checksums;
-import io.tierstream.protocol.log.ContainerLog.Space;
-import io.tierstream.protocol.log.ContainerLog.Sync;
 import io.tierstream.protocol.message.JournalMessage.LogStart;
 import io.tierstream.protocol.message.JournalMessage.SessionStatus;
 import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocolserver.log.ContainerLog.Space;
+import io.tierstream.protocolserver.log.ContainerLog.Sync;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -10,7 +10,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Extent;
 import io.tierstream.protocol.model.Extent.Replica;
 import io.tierstream.protocol.rpc.Backoff;
-import io.tierstream.protocol.runtime.RecoveryAdvice;
+import io.tierstream.protocolserver.runtime.RecoveryAdvice;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

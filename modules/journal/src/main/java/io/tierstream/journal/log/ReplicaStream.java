@@ -1,6 +1,6 @@
 package io.tierstream.journal.log;
 
-import static io.tierstream.protocol.runtime.Invariants.checkInvariant;
+import static io.tierstream.protocolserver.runtime.Invariants.checkInvariant;
 
 import io.tierstream.protocol.message.JournalMessage.AppendEntry;
 import io.tierstream.protocol.message.JournalMessage.ConfirmSession;

@@ -1,11 +1,11 @@
 package io.tierstream.journal.log;
 
 import io.tierstream.journal.JournalConfig;
-import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ServiceRegistry;
+import io.tierstream.protocolserver.log.ContainerLog;
 
 /** Opens the quorum-written logs of the containers that one node owns. Thread-safe. */
 public final class ReplicatedLogFactory implements ContainerLog.Factory {

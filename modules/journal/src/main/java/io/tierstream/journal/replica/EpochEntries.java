@@ -1,11 +1,11 @@
 package io.tierstream.journal.replica;
 
-import static io.tierstream.protocol.runtime.Invariants.checkInvariant;
+import static io.tierstream.protocolserver.runtime.Invariants.checkInvariant;
 
 import io.tierstream.journal.IndexRanges;
 import io.tierstream.protocol.message.JournalMessage.EpochRanges;
 import io.tierstream.protocol.message.JournalMessage.IndexRange;
-import io.tierstream.protocol.runtime.Disk.Span;
+import io.tierstream.protocolserver.runtime.Disk.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package io.tierstream.journal.replica;
 
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.protocol.message.JournalMessage.LogStart;
-import io.tierstream.protocol.runtime.Disk;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocolserver.runtime.Disk;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;

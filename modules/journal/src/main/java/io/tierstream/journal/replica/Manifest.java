@@ -6,7 +6,7 @@ import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.message.JournalMessage.LogStart;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.runtime.Disk;
+import io.tierstream.protocolserver.runtime.Disk;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.tierstream.journal.replica;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.protocol.runtime.Disk;
+import io.tierstream.protocolserver.runtime.Disk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;

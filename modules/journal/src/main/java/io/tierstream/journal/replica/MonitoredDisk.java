@@ -1,8 +1,8 @@
 package io.tierstream.journal.replica;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.protocol.runtime.Disk;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocolserver.runtime.Disk;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -1,9 +1,9 @@
 package io.tierstream.journal.replica;
 
 import io.tierstream.journal.IndexRanges;
-import io.tierstream.protocol.log.StoredLog;
 import io.tierstream.protocol.message.JournalMessage.EpochRanges;
 import io.tierstream.protocol.message.JournalMessage.IndexRange;
+import io.tierstream.protocolserver.log.StoredLog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

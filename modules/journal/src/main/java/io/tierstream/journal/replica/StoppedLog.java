@@ -1,8 +1,8 @@
 package io.tierstream.journal.replica;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.protocol.log.StoredLog;
 import io.tierstream.protocol.message.JournalMessage.IndexRange;
+import io.tierstream.protocolserver.log.StoredLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -2,12 +2,12 @@ package io.tierstream.journal.replica;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.journal.EntryChecks;
-import io.tierstream.protocol.log.StoredLog;
 import io.tierstream.protocol.message.JournalMessage.EntryInfo;
 import io.tierstream.protocol.message.JournalMessage.IndexRange;
-import io.tierstream.protocol.runtime.Disk;
-import io.tierstream.protocol.runtime.Disk.Span;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocolserver.log.StoredLog;
+import io.tierstream.protocolserver.runtime.Disk;
+import io.tierstream.protocolserver.runtime.Disk.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

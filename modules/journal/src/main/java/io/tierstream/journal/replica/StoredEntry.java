@@ -1,7 +1,7 @@
 package io.tierstream.journal.replica;
 
 import io.tierstream.protocol.message.JournalMessage.EntryInfo;
-import io.tierstream.protocol.runtime.Disk.Span;
+import io.tierstream.protocolserver.runtime.Disk.Span;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

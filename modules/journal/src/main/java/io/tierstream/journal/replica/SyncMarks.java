@@ -2,10 +2,10 @@ package io.tierstream.journal.replica;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.codec.Checksums;
-import io.tierstream.protocol.runtime.Disk;
-import io.tierstream.protocol.runtime.Disk.FileInfo;
-import io.tierstream.protocol.runtime.Disk.Span;
-import io.tierstream.protocol.runtime.Disk.Write;
+import io.tierstream.protocolserver.runtime.Disk;
+import io.tierstream.protocolserver.runtime.Disk.FileInfo;
+import io.tierstream.protocolserver.runtime.Disk.Span;
+import io.tierstream.protocolserver.runtime.Disk.Write;
 import java.util.List;
 import java.util.function.IntConsumer;
 

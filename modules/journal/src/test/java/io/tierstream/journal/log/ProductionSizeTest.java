@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.tierstream.journal.JournalConfig;
-import io.tierstream.protocol.log.ContainerLog;
+import io.tierstream.protocolserver.log.ContainerLog;
 import org.junit.jupiter.api.Test;
 
 class ProductionSizeTest {

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocolserver.log.ContainerLog;
 import io.tierstream.testkit.SimulatedProcess;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -3,8 +3,8 @@ package io.tierstream.kafka.connection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.security.EdgeSecurity;
-import io.tierstream.protocol.security.EdgeSession;
+import io.tierstream.protocolserver.security.EdgeSecurity;
+import io.tierstream.protocolserver.security.EdgeSession;
 import java.util.List;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;

@@ -16,7 +16,7 @@ import io.tierstream.kafka.backend.KafkaLoop;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.rpc.ChangeGuard;
-import io.tierstream.protocol.security.EdgeSession;
+import io.tierstream.protocolserver.security.EdgeSession;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -51,7 +51,7 @@ public final class PackedValue {
     /** A value that shrinks less is sent as it is. */
     public static final double MAX_USEFUL_FRACTION = 0.6;
 
-    static final int LEVEL = 1;
+    public static final int LEVEL = 1;
 
     /** Shorter matches are chance repeats of digits, which cost time and save nothing. */
     private static final int MIN_MATCH_BYTES = 6;

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** One step of {@link Templates}: a constant, and then at most one field. Immutable once its templates are constructed. */
 public final class Edge {
     /** The bytes of the constant that are compared and copied without a loop. */
-    static final int HEAD_BYTES = 4 * Long.BYTES;
+    public static final int HEAD_BYTES = 4 * Long.BYTES;
 
     /** What follows the constant. The ordinals are stored. */
     public enum Kind {

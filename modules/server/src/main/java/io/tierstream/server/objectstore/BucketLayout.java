@@ -7,7 +7,7 @@ import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Completions;
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;

@@ -9,7 +9,7 @@ import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Completions;
-import io.tierstream.protocol.runtime.ObjectRange;
+import io.tierstream.protocolserver.runtime.ObjectRange;
 import java.net.HttpURLConnection;
 import java.nio.ByteBuffer;
 import java.util.Base64;

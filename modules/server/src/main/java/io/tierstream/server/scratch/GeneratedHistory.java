@@ -2,12 +2,11 @@ package io.tierstream.server.scratch;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import io.tierstream.server.config.NodeConfig;
 import io.tierstream.server.config.Settings;
 import io.tierstream.server.objectstore.S3ObjectStore;
 import io.tierstream.server.objectstore.S3Settings;
-import io.tierstream.store.catalog.HistoryGenerator;
 import java.util.List;
 
 /** Replaces the history of a stopped benchmark cluster's only stream, in its bucket, by a generated one. */

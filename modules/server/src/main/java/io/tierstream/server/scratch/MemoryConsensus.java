@@ -2,8 +2,8 @@ package io.tierstream.server.scratch;
 
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.RaftVoter;
-import io.tierstream.protocol.runtime.ConsensusLog;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocolserver.runtime.ConsensusLog;
 import io.tierstream.server.NodeAssembly.Listener;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

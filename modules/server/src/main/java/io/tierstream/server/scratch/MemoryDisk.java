@@ -1,10 +1,10 @@
 package io.tierstream.server.scratch;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.protocol.runtime.Disk;
-import io.tierstream.protocol.runtime.Disk.FileInfo;
-import io.tierstream.protocol.runtime.Disk.Span;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocolserver.runtime.Disk;
+import io.tierstream.protocolserver.runtime.Disk.FileInfo;
+import io.tierstream.protocolserver.runtime.Disk.Span;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

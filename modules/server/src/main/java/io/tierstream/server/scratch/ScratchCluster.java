@@ -14,7 +14,7 @@ import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.netty.NettyRuntime;
 import io.tierstream.protocol.netty.NettyServer;
-import io.tierstream.protocol.security.EdgeSecurity;
+import io.tierstream.protocolserver.security.EdgeSecurity;
 import io.tierstream.server.NodeAssembly;
 import io.tierstream.server.NodeResources;
 import io.tierstream.server.NodeSpec;

@@ -5,7 +5,7 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.netty.Tls;
-import io.tierstream.protocol.security.AccessControl;
+import io.tierstream.protocolserver.security.AccessControl;
 import io.tierstream.server.config.NodeConfig;
 import java.nio.file.Path;
 import java.util.HexFormat;

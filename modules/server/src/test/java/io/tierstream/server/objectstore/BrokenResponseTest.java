@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.runtime.Completions;
-import io.tierstream.protocol.runtime.ObjectRange;
+import io.tierstream.protocolserver.runtime.ObjectRange;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

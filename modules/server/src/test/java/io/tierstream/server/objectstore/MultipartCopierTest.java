@@ -10,7 +10,7 @@ import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.runtime.Completions;
-import io.tierstream.protocol.runtime.ObjectRange;
+import io.tierstream.protocolserver.runtime.ObjectRange;
 import io.tierstream.s3emulator.S3Emulator;
 import io.tierstream.s3emulator.S3EmulatorClient;
 import io.tierstream.testkit.MinioServer;

@@ -11,7 +11,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.runtime.ObjectRange;
+import io.tierstream.protocolserver.runtime.ObjectRange;
 import io.tierstream.server.config.NodeConfig;
 import java.io.IOException;
 import java.net.InetAddress;

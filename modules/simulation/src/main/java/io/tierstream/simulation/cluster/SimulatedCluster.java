@@ -1,7 +1,6 @@
 package io.tierstream.simulation.cluster;
 
 import io.tierstream.client.Event;
-import io.tierstream.protocol.log.TieringResult;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.JournalMessage.SessionStatus;
 import io.tierstream.protocol.message.Message;
@@ -10,7 +9,8 @@ import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ContainerStatus;
-import io.tierstream.protocol.runtime.Disk;
+import io.tierstream.protocolserver.log.TieringResult;
+import io.tierstream.protocolserver.runtime.Disk;
 import io.tierstream.server.OfflineAssembly;
 import io.tierstream.testkit.SimulatedConsensus;
 import io.tierstream.testkit.SimulatedObjectStore;

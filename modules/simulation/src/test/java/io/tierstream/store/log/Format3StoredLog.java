@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.codec.RecordCodec;
-import io.tierstream.protocol.log.StoredLog;
+import io.tierstream.protocolserver.log.StoredLog;
 import io.tierstream.store.state.StoreRecord;
 import io.tierstream.store.state.StoreRecord.IncarnationStarted;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.tierstream.store.append;
 
 import io.tierstream.protocol.runtime.BatchPolicy;
-import io.tierstream.protocol.runtime.RateMeter;
+import io.tierstream.protocolserver.runtime.RateMeter;
 
 /** Measures the inputs of the {@link BatchPolicy} in one container, and holds its result. Confined to the container's loop. */
 final class BatchingMeter {

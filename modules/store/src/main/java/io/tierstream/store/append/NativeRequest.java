@@ -14,7 +14,7 @@ import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.WriterSession;
-import io.tierstream.protocol.security.SharedNames;
+import io.tierstream.protocolserver.security.SharedNames;
 import io.tierstream.store.log.AcceptedEvents;
 import io.tierstream.store.log.LoggedDictionary;
 import io.tierstream.store.state.ContainerState;

@@ -1,6 +1,6 @@
 package io.tierstream.store.catalog;
 
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import java.util.concurrent.CompletableFuture;
 
 /** A node's bucket, as its containers see it. Thread-safe. */

@@ -1,7 +1,7 @@
 package io.tierstream.store.catalog;
 
 import io.tierstream.protocol.message.FenceMessage.Witness;
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import io.tierstream.store.index.PageReference;
 import io.tierstream.store.index.Tasks;
 import java.util.concurrent.CompletableFuture;

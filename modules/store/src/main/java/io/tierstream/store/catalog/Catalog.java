@@ -8,7 +8,7 @@ import io.tierstream.protocol.message.SegmentMessage.ListChunks;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import io.tierstream.store.index.BucketClient;
 import io.tierstream.store.index.IndexEntry;
 import io.tierstream.store.index.IndexEntry.DroppedPrefix;

@@ -1,7 +1,7 @@
 package io.tierstream.store.catalog;
 
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import io.tierstream.store.index.FrameCodec;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.log.LogWriter;

@@ -3,7 +3,7 @@ package io.tierstream.store.catalog;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.runtime.Completions;
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import io.tierstream.store.index.IndexEntry.SliceEntry;
 import io.tierstream.store.index.IndexRange;
 import io.tierstream.store.index.IndexSummary;

@@ -15,7 +15,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.TokenInfo;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
-import io.tierstream.protocol.security.StreamResolver;
+import io.tierstream.protocolserver.security.StreamResolver;
 import io.tierstream.store.append.AppendConnection;
 import io.tierstream.store.read.ReadCursor;
 import java.util.ArrayDeque;

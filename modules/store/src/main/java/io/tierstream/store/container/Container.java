@@ -1,6 +1,5 @@
 package io.tierstream.store.container;
 
-import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.ContainerStatus;
@@ -10,9 +9,10 @@ import io.tierstream.protocol.model.WorkReport.Commits;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.EventLoop;
-import io.tierstream.protocol.runtime.ScopedEventLoop;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.runtime.ServiceRegistry;
+import io.tierstream.protocolserver.log.ContainerLog;
+import io.tierstream.protocolserver.runtime.ScopedEventLoop;
 import io.tierstream.store.append.WriterMemory;
 import io.tierstream.store.catalog.BucketAccess;
 import io.tierstream.store.catalog.ObjectKeys;

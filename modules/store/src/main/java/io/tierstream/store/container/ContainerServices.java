@@ -43,7 +43,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Connection;
-import io.tierstream.protocol.security.AuditLog;
+import io.tierstream.protocolserver.security.AuditLog;
 import io.tierstream.store.append.AppendService;
 import io.tierstream.store.append.CommitProbe;
 import io.tierstream.store.append.LoadMeter;

@@ -1,8 +1,8 @@
 package io.tierstream.store.container;
 
-import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.message.MetricsMessage.ContainerMetrics;
 import io.tierstream.protocol.message.MetricsMessage.GroupName;
+import io.tierstream.protocolserver.log.ContainerLog;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.state.StoredStream;

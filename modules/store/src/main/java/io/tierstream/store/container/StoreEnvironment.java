@@ -1,7 +1,7 @@
 package io.tierstream.store.container;
 
-import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.runtime.ServiceRegistry;
+import io.tierstream.protocolserver.log.ContainerLog;
 import io.tierstream.store.append.WriterMemory;
 import io.tierstream.store.catalog.BucketAccess;
 import io.tierstream.store.config.StoreConfig;

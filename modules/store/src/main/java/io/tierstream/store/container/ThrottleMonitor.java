@@ -1,9 +1,9 @@
 package io.tierstream.store.container;
 
-import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.runtime.ProblemRegistry;
+import io.tierstream.protocolserver.log.ContainerLog;
 import io.tierstream.store.log.ContainerContext;
 import java.util.concurrent.TimeUnit;
 

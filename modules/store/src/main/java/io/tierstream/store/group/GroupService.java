@@ -31,7 +31,7 @@ import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocol.runtime.Timer;
-import io.tierstream.protocol.security.SharedNames;
+import io.tierstream.protocolserver.security.SharedNames;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.state.GroupCatalog;
 import io.tierstream.store.state.GroupRecord.ExcludedEventsSkipped;

@@ -8,7 +8,7 @@ import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.rpc.Backoff;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.EventLoop;
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

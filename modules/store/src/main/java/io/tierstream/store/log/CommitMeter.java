@@ -1,12 +1,12 @@
 package io.tierstream.store.log;
 
-import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.message.MetricsMessage.CommitTotals;
 import io.tierstream.protocol.message.MetricsMessage.StageTotals;
 import io.tierstream.protocol.model.AppendStage;
 import io.tierstream.protocol.model.AppendTimes;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.OutlierLog;
+import io.tierstream.protocolserver.log.ContainerLog;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;

@@ -1,10 +1,10 @@
 package io.tierstream.store.log;
 
-import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.CheckpointSpace;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocolserver.log.ContainerLog;
 import io.tierstream.store.config.StoreConfig;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

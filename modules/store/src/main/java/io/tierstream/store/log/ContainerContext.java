@@ -1,7 +1,7 @@
 package io.tierstream.store.log;
 
-import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocolserver.log.ContainerLog;
 import io.tierstream.store.config.StoreConfig;
 import io.tierstream.store.state.ContainerState;
 

@@ -1,7 +1,7 @@
 package io.tierstream.store.log;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.protocol.log.ContainerLog;
+import io.tierstream.protocolserver.log.ContainerLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

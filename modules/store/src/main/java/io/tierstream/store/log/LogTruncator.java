@@ -2,7 +2,7 @@ package io.tierstream.store.log;
 
 import io.tierstream.chunk.SliceInput;
 import io.tierstream.protocol.event.EventRecord;
-import io.tierstream.protocol.log.ContainerLog;
+import io.tierstream.protocolserver.log.ContainerLog;
 import io.tierstream.store.index.BucketClient;
 import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.state.Window;

@@ -1,12 +1,12 @@
 package io.tierstream.store.log;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.protocol.log.ContainerLog;
-import io.tierstream.protocol.log.ContainerLog.Space;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocolserver.log.ContainerLog;
+import io.tierstream.protocolserver.log.ContainerLog.Space;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.state.ContainerState;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.tierstream.store.offline;
 
-import io.tierstream.protocol.runtime.ScopedEventLoop;
+import io.tierstream.protocolserver.runtime.ScopedEventLoop;
 import io.tierstream.store.catalog.ObjectKeys;
 import io.tierstream.store.catalog.OfflineCatalog;
 import io.tierstream.store.config.StoreConfig;

@@ -1,10 +1,10 @@
 package io.tierstream.store.offline;
 
 import io.tierstream.protocol.event.EventBlock;
-import io.tierstream.protocol.log.TieringResult;
-import io.tierstream.protocol.log.TieringResult.Outcome;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.runtime.Completions;
+import io.tierstream.protocolserver.log.TieringResult;
+import io.tierstream.protocolserver.log.TieringResult.Outcome;
 import io.tierstream.store.catalog.LogSnapshot;
 import io.tierstream.store.catalog.ObjectKeys;
 import io.tierstream.store.catalog.OfflineManifests;

@@ -1,7 +1,7 @@
 package io.tierstream.store.offline;
 
-import io.tierstream.protocol.log.StoredLog;
-import io.tierstream.protocol.log.TieringResult;
+import io.tierstream.protocolserver.log.StoredLog;
+import io.tierstream.protocolserver.log.TieringResult;
 import io.tierstream.store.catalog.OfflineManifests;
 import io.tierstream.store.index.BucketClient;
 import io.tierstream.store.index.Tasks;

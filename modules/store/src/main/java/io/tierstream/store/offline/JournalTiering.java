@@ -2,10 +2,10 @@ package io.tierstream.store.offline;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.event.EventBlock;
-import io.tierstream.protocol.log.StoredLog;
-import io.tierstream.protocol.log.TieringResult;
 import io.tierstream.protocol.runtime.EventLoop;
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.log.StoredLog;
+import io.tierstream.protocolserver.log.TieringResult;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import io.tierstream.store.catalog.CatalogManifest;
 import io.tierstream.store.catalog.LogSnapshot;
 import io.tierstream.store.catalog.OfflineManifests;

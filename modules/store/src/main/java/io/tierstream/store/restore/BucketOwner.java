@@ -5,7 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Completions;
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

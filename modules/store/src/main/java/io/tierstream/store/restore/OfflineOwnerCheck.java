@@ -2,7 +2,7 @@ package io.tierstream.store.restore;
 
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import io.tierstream.store.catalog.LogSnapshot;
 import io.tierstream.store.index.BucketClient;
 import java.util.concurrent.CompletableFuture;

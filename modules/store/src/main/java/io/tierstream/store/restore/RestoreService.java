@@ -1,6 +1,5 @@
 package io.tierstream.store.restore;
 
-import io.tierstream.protocol.log.ContainerLog;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Success;
@@ -28,7 +27,8 @@ import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.log.ContainerLog;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import io.tierstream.store.catalog.Catalog;
 import io.tierstream.store.catalog.ChunkAuditor;
 import io.tierstream.store.group.GroupService;

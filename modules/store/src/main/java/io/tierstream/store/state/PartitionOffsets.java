@@ -1,7 +1,6 @@
 package io.tierstream.store.state;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.protocol.event.BatchChecksums;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.message.PartitionMessage;
@@ -10,6 +9,7 @@ import io.tierstream.protocol.model.FutureEventTimes;
 import io.tierstream.protocol.model.PartitionState;
 import io.tierstream.protocol.model.PartitionState.SequenceRun;
 import io.tierstream.protocol.model.WriterSession;
+import io.tierstream.protocolserver.event.BatchChecksums;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.time.Duration;

@@ -14,7 +14,7 @@ import io.tierstream.protocol.message.TableMessage.UpdateTable;
 import io.tierstream.protocol.model.ClusterView.PendingRestore;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
-import io.tierstream.protocol.security.SharedNames;
+import io.tierstream.protocolserver.security.SharedNames;
 import io.tierstream.store.group.GroupLog;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.state.StoreRecord;

@@ -1,6 +1,6 @@
 package io.tierstream.store.tiering;
 
-import io.tierstream.protocol.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import io.tierstream.store.catalog.ObjectKeys;
 import java.util.concurrent.Executor;
 
