@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.client.EventWriter;
-import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.context.TokenContext;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -57,7 +57,7 @@ class KafkaRepartitionIT {
                 assertThatThrownBy(() -> consumer.offsetsForTimes(query, Duration.ofSeconds(10)))
                         .isInstanceOf(TimeoutException.class);
                 appendEvent("searched", "eu/1", EVENT_TIME);
-                Thread.sleep(Backend.REQUEST_TIMEOUT);
+                Thread.sleep(TokenContext.REQUEST_TIMEOUT);
             } finally {
                 CLUSTER.getCluster().getObjectStore().resume();
             }

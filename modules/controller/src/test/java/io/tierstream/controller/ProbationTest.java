@@ -20,17 +20,17 @@ class ProbationTest {
     private static final WorkReport SLOW = createReport(5000, 0);
 
     private final TestCluster cluster = TestCluster.startCluster(1);
-    private final TestNode victim = cluster.getFollower();
+    private final TestNode faultyNode = cluster.getFollower();
 
     @Test
     void periodDoublesWithEachRepetition() {
         for (int periodSeconds : List.of(15, 30, 60)) {
-            startProbation(victim);
+            startProbation(faultyNode);
 
             cluster.world.runFor(Duration.ofSeconds(periodSeconds - 1));
-            assertThat(cluster.countContainers(victim)).isZero();
+            assertThat(cluster.countContainers(faultyNode)).isZero();
             cluster.world.runFor(Duration.ofSeconds(2));
-            assertThat(cluster.countContainers(victim)).isPositive();
+            assertThat(cluster.countContainers(faultyNode)).isPositive();
         }
     }
 
@@ -42,14 +42,14 @@ class ProbationTest {
         cluster.world.runFor(Duration.ofSeconds(1));
         drained.agent.startDrain(() -> {});
 
-        startProbation(victim);
+        startProbation(faultyNode);
     }
 
     @Test
     void restartEndsProbation() {
-        startProbation(victim);
-        victim.process.kill();
-        TestNode restarted = cluster.startNode(victim.info.nodeId());
+        startProbation(faultyNode);
+        faultyNode.process.kill();
+        TestNode restarted = cluster.startNode(faultyNode.info.nodeId());
 
         assertThat(cluster.runUntil(() -> cluster.countContainers(restarted) > 0))
                 .isLessThan(Duration.ofSeconds(5));
@@ -95,18 +95,18 @@ class ProbationTest {
 
     @Test
     void storeThatIsSlowAtItsPeakRateKeepsItsContainers() {
-        victim.work = createReport(5000, 100_000_000);
+        faultyNode.work = createReport(5000, 100_000_000);
         assertViewIsStable();
     }
 
     /** The report of a store whose link carries 48 Mbit/s, and two copies of each entry, while the others are idle. */
     @Test
     void busiestStoreOnASlowLinkLosesItsContainers() {
-        victim.work = createReport(15_000, 3_000_000);
+        faultyNode.work = createReport(15_000, 3_000_000);
 
         cluster.world.runFor(Duration.ofSeconds(5));
 
-        assertThat(cluster.countContainers(victim))
+        assertThat(cluster.countContainers(faultyNode))
                 .as("the containers of the slow store")
                 .isZero();
     }
@@ -119,32 +119,32 @@ class ProbationTest {
 
     @Test
     void failingUploadsCountOnlyOnceAnotherStoreHasUploaded() {
-        victim.work = createUploadReport(10_000, 20_000, 0);
+        faultyNode.work = createUploadReport(10_000, 20_000, 0);
         cluster.getLeader().work = createUploadReport(0, 11_000, 0);
         assertViewIsStable();
 
         cluster.getLeader().work = createUploadReport(0, 9_000, 0);
-        assertThat(cluster.runUntil(() -> cluster.countContainers(victim) == 0))
+        assertThat(cluster.runUntil(() -> cluster.countContainers(faultyNode) == 0))
                 .isBetween(Duration.ofSeconds(3), Duration.ofSeconds(4));
     }
 
     @Test
     void uploadTimeoutsOfSaturatedObjectStoreCauseNoProbation() {
         cluster.nodes.values().forEach(node -> node.work = createUploadReport(0, 1000, 25_000));
-        victim.work = createUploadReport(10_000, 40_000, 30_000);
+        faultyNode.work = createUploadReport(10_000, 40_000, 30_000);
         assertViewIsStable();
 
         // After a restart, a store's uploads are recent, although they are as slow as before.
         cluster.nodes.values().forEach(node -> node.work = createUploadReport(0, 1000, 2000));
-        victim.work = createUploadReport(40_000, 70_000, 30_000);
-        assertThat(cluster.runUntil(() -> cluster.countContainers(victim) == 0))
+        faultyNode.work = createUploadReport(40_000, 70_000, 30_000);
+        assertThat(cluster.runUntil(() -> cluster.countContainers(faultyNode) == 0))
                 .isBetween(Duration.ofSeconds(15), Duration.ofSeconds(20));
     }
 
     @Test
     void slowUploadCountsOnlyIfAnotherStoreHasUploadedFasterMeanwhile() {
         TestNode other = cluster.getLeader();
-        victim.work = createSpeedReport(new Uploads(20_000, 1_000_000, List.of()));
+        faultyNode.work = createSpeedReport(new Uploads(20_000, 1_000_000, List.of()));
 
         other.work = createSpeedReport(new Uploads(0, 0, List.of(new Upload(1000, 50, 200_000))));
         assertViewIsStable();
@@ -154,21 +154,24 @@ class ProbationTest {
         assertViewIsStable();
 
         other.work = createSpeedReport(new Uploads(0, 0, List.of(new Upload(1000, 50, 50_000_000))));
-        assertThat(cluster.runUntil(() -> cluster.countContainers(victim) == 0)).isLessThan(Duration.ofSeconds(2));
+        assertThat(cluster.runUntil(() -> cluster.countContainers(faultyNode) == 0))
+                .isLessThan(Duration.ofSeconds(2));
     }
 
     @Test
     void slowUploadDoesNotCountIfALaterOneOfTheSameStoreWasFast() {
         cluster.getLeader().work = createSpeedReport(new Uploads(0, 0, List.of(new Upload(1000, 50, 50_000_000))));
 
-        victim.work = createSpeedReport(new Uploads(12_000, 1_000_000, List.of(new Upload(11_000, 50, 50_000_000))));
+        faultyNode.work =
+                createSpeedReport(new Uploads(12_000, 1_000_000, List.of(new Upload(11_000, 50, 50_000_000))));
         assertViewIsStable();
 
         var earlier = new Upload(13_000, 50, 50_000_000);
         var slow = new Upload(11_000, 3000, 1_000_000);
         var small = new Upload(5000, 1, 50_000_000);
-        victim.work = createSpeedReport(new Uploads(12_000, 1_000_000, List.of(earlier, slow, small)));
-        assertThat(cluster.runUntil(() -> cluster.countContainers(victim) == 0)).isLessThan(Duration.ofSeconds(2));
+        faultyNode.work = createSpeedReport(new Uploads(12_000, 1_000_000, List.of(earlier, slow, small)));
+        assertThat(cluster.runUntil(() -> cluster.countContainers(faultyNode) == 0))
+                .isLessThan(Duration.ofSeconds(2));
     }
 
     @Test
@@ -177,9 +180,9 @@ class ProbationTest {
         cluster.awaitBalancedOwnership();
         startProbation(store);
         cluster.world.runFor(Duration.ofSeconds(1));
-        victim.process.pause();
+        faultyNode.process.pause();
         cluster.runUntil(() -> cluster.countContainers(store) > 0);
-        victim.process.resume();
+        faultyNode.process.resume();
 
         for (int second = 0; second < 20; second++) {
             cluster.world.runFor(Duration.ofSeconds(1));
@@ -193,24 +196,24 @@ class ProbationTest {
         TestNode other = cluster.startNode(5);
         cluster.awaitBalancedOwnership();
         for (int repetition = 0; repetition < 2; repetition++) {
-            startProbation(victim);
+            startProbation(faultyNode);
             cluster.world.runFor(Duration.ofSeconds(45));
         }
         long periodNanos = Duration.ofSeconds(15).toNanos();
         reporter.agent.setProbations(List.of(new Probation(
-                victim.info.nodeId(), victim.info.incarnation(), 3, "slow", true, periodNanos, periodNanos)));
-        cluster.runUntil(() -> cluster.countContainers(victim) == 0);
+                faultyNode.info.nodeId(), faultyNode.info.incarnation(), 3, "slow", true, periodNanos, periodNanos)));
+        cluster.runUntil(() -> cluster.countContainers(faultyNode) == 0);
         reporter.agent.setProbations(List.of());
 
         reporter.work = SLOW;
         other.work = SLOW;
         cluster.world.runFor(Duration.ofSeconds(10));
-        assertThat(cluster.countContainers(victim)).isZero();
+        assertThat(cluster.countContainers(faultyNode)).isZero();
     }
 
     @Test
     void failingStoreReplacesAStoreWithoutSymptomsOnProbation() {
-        startProbation(victim);
+        startProbation(faultyNode);
         TestNode other = getOtherFollower();
 
         failUploads(other);
@@ -220,20 +223,20 @@ class ProbationTest {
 
     @Test
     void slowStoreReplacesAFailingStoreOnProbationOnlyAfterTheFailureEnds() {
-        failUploads(victim);
-        cluster.runUntil(() -> cluster.countContainers(victim) == 0);
+        failUploads(faultyNode);
+        cluster.runUntil(() -> cluster.countContainers(faultyNode) == 0);
         TestNode other = getOtherFollower();
         other.work = SLOW;
         assertViewIsStable();
 
-        victim.work = WorkReport.IDLE;
+        faultyNode.work = WorkReport.IDLE;
 
         assertThat(cluster.runUntil(() -> cluster.countContainers(other) == 0)).isLessThan(Duration.ofSeconds(4));
     }
 
     @Test
     void slowStoreReplacesARecoveredSlowStoreOnProbation() {
-        startProbation(victim);
+        startProbation(faultyNode);
         TestNode other = getOtherFollower();
 
         other.work = SLOW;
@@ -246,39 +249,40 @@ class ProbationTest {
 
     @Test
     void objectStoreOutageDoesNotReplaceAStoreOnProbation() {
-        startProbation(victim);
+        startProbation(faultyNode);
         cluster.nodes.values().stream()
-                .filter(node -> !node.equals(victim))
+                .filter(node -> !node.equals(faultyNode))
                 .forEach(node -> node.work = createUploadReport(10_000, 20_000, 0));
 
         cluster.world.runFor(Duration.ofSeconds(10));
 
-        assertThat(cluster.countContainers(victim)).isZero();
+        assertThat(cluster.countContainers(faultyNode)).isZero();
     }
 
     @Test
     void oneSlowLinkStartsNoProbationOfAStoreThatCommitsPromptly() {
         List<TestNode> others = cluster.nodes.values().stream()
-                .filter(node -> !node.equals(victim))
+                .filter(node -> !node.equals(faultyNode))
                 .toList();
         var accusation = new WorkReport(
-                new Commits(5, 40_000_000, List.of(victim.info.nodeId()), false),
+                new Commits(5, 40_000_000, List.of(faultyNode.info.nodeId()), false),
                 Requests.IDLE,
                 Requests.IDLE,
                 Uploads.IDLE);
-        victim.work = createReport(5, 10_000_000);
+        faultyNode.work = createReport(5, 10_000_000);
 
         others.getFirst().work = accusation;
         assertViewIsStable();
 
         others.getLast().work = accusation;
-        assertThat(cluster.runUntil(() -> cluster.countContainers(victim) == 0)).isLessThan(Duration.ofSeconds(3));
+        assertThat(cluster.runUntil(() -> cluster.countContainers(faultyNode) == 0))
+                .isLessThan(Duration.ofSeconds(3));
     }
 
     @Test
     void slowestStoreOfAnOverloadedClusterKeepsItsContainers() {
         cluster.nodes.values().forEach(node -> node.work = createReport(150, 130_000_000));
-        victim.work = createReport(1500, 40_000_000);
+        faultyNode.work = createReport(1500, 40_000_000);
 
         assertViewIsStable();
     }
@@ -297,7 +301,7 @@ class ProbationTest {
 
     private TestNode getOtherFollower() {
         return cluster.nodes.values().stream()
-                .filter(node -> !node.equals(victim) && !node.equals(cluster.getLeader()))
+                .filter(node -> !node.equals(faultyNode) && !node.equals(cluster.getLeader()))
                 .findFirst()
                 .orElseThrow();
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the HTTP connections of one event loop share. Confined to that loop. */
 final class HttpLoop {
-    private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
+    private static final long EVICTION_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
 
     private final HttpConfig config;
     private final EventLoop loop;
@@ -49,7 +49,7 @@ final class HttpLoop {
         this.largeReports = new ReportQueue(loop, budgetBytes);
         this.pauses = new PauseDetector(loop);
         this.idleConnections = IdleConnectionLimiter.createForListener(loop, config.loopCount());
-        loop.execute(this::sweepClients);
+        loop.execute(this::evictIdleClients);
     }
 
     EventLoop getEventLoop() {
@@ -111,8 +111,8 @@ final class HttpLoop {
         });
     }
 
-    private void sweepClients() {
-        clientsByToken.values().removeIf(TokenClients::sweepWriters);
-        loop.schedule(SWEEP_INTERVAL_NANOS, this::sweepClients);
+    private void evictIdleClients() {
+        clientsByToken.values().removeIf(TokenClients::evictIdleWriters);
+        loop.schedule(EVICTION_INTERVAL_NANOS, this::evictIdleClients);
     }
 }

@@ -103,7 +103,7 @@ final class TokenClients {
      * Closes the writers that were not used since the previous call. Returns true if this object has closed, which it does
      * one call after its token was revoked, when its last requests have failed.
      */
-    boolean sweepWriters() {
+    boolean evictIdleWriters() {
         sharedWriters.values().removeIf(SharedWriter::closeIfIdle);
         if (revoked) {
             cluster.close();

@@ -1,10 +1,10 @@
 package io.tierstream.kafka;
 
 import io.tierstream.client.reader.ReadMemory;
-import io.tierstream.kafka.backend.KafkaConfig;
-import io.tierstream.kafka.backend.KafkaLoop;
-import io.tierstream.kafka.backend.ListenerHeap;
 import io.tierstream.kafka.connection.KafkaConnection;
+import io.tierstream.kafka.context.KafkaConfig;
+import io.tierstream.kafka.context.KafkaLoop;
+import io.tierstream.kafka.context.ListenerHeap;
 import io.tierstream.kafka.group.GroupRequests;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.netty.NettyServer;

@@ -16,7 +16,7 @@ import io.tierstream.journal.JournalConfig;
 import io.tierstream.journal.disk.FileDisk;
 import io.tierstream.journal.replica.JournalReplica;
 import io.tierstream.kafka.KafkaListener;
-import io.tierstream.kafka.backend.KafkaConfig;
+import io.tierstream.kafka.context.KafkaConfig;
 import io.tierstream.protocol.message.ControllerMessage.StatePosition;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ErrorCode;

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tierstream.client.partition.TableHandle;
-import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.context.KafkaLoop;
 import io.tierstream.kafka.group.GroupRequests;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.SimulatedNode;
@@ -317,7 +317,7 @@ class AbandonedKafkaRequestTest {
         listeners.awaitResult(listeners.admin.deleteStream(TOPIC));
         listeners.awaitResult(listeners.admin.createStream(TOPIC, StreamConfig.DEFAULT, List.of()));
         listeners.awaitResult(
-                listeners.callListener(0, backend -> backend.getLayouts().fetchLayout(TOPIC)));
+                listeners.callListener(0, context -> context.getLayouts().fetchLayout(TOPIC)));
     }
 
     private static ProduceRequestData createProduce(short acks, int value) {

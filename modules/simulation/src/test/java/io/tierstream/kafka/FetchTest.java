@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.timeout.IdleStateEvent;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.context.KafkaLoop;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.kafka.group.GroupRequests;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.SimulatedNode;
@@ -60,7 +60,7 @@ class FetchTest {
         listeners.world.runFor(Duration.ofSeconds(2));
 
         assertThat(consumer.fetchRecords(0).highWatermark()).isEqualTo(-1);
-        listeners.world.runFor(Backend.REQUEST_TIMEOUT.plusSeconds(5));
+        listeners.world.runFor(TokenContext.REQUEST_TIMEOUT.plusSeconds(5));
         assertThat(consumer.fetchRecords(0).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
     }
 

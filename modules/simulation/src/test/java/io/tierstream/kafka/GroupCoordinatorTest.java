@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierstream.client.kafka.GroupSnapshot;
 import io.tierstream.client.partition.TableHandle;
 import io.tierstream.client.reader.ReadMemory;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.ClientKind;
-import io.tierstream.kafka.backend.HeapLimit;
-import io.tierstream.kafka.backend.KafkaErrors;
-import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.context.ClientKind;
+import io.tierstream.kafka.context.HeapLimit;
+import io.tierstream.kafka.context.KafkaErrors;
+import io.tierstream.kafka.context.KafkaLoop;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.kafka.group.GroupCoordinator;
 import io.tierstream.kafka.group.GroupRequests;
 import io.tierstream.protocol.message.Message;
@@ -185,7 +185,7 @@ class GroupCoordinatorTest {
         List<CompletableFuture<Void>> updates = listeners.awaitResult(listeners.callListener(
                 0,
                 valid -> new GroupCoordinator(valid).useGroup(GROUP_ID, group -> {
-                    CompletableFuture<Void> refused = group.storeOffsets(createRefusedBackend(code), entries);
+                    CompletableFuture<Void> refused = group.storeOffsets(createRefusedTokenContext(code), entries);
                     CompletableFuture<Void> waiting = group.storeOffsets(valid, entries);
                     CompletableFuture<Void> later =
                             refused.exceptionallyCompose(_ -> group.storeOffsets(valid, entries));
@@ -199,9 +199,9 @@ class GroupCoordinatorTest {
     @Test
     void loadWithARevokedTokenFailsTheRequestOfAnotherTokenRetryably() {
         CompletableFuture<?> request = listeners.callListener(0, valid -> {
-            var coordinator = new GroupCoordinator(createRefusedBackend(ErrorCode.UNAUTHENTICATED));
+            var coordinator = new GroupCoordinator(createRefusedTokenContext(ErrorCode.UNAUTHENTICATED));
             var _ = coordinator.useGroup(GROUP_ID, CompletableFuture::completedFuture);
-            coordinator.setBackend(valid);
+            coordinator.setTokenContext(valid);
             return coordinator.useGroup(GROUP_ID, CompletableFuture::completedFuture);
         });
 
@@ -214,8 +214,8 @@ class GroupCoordinatorTest {
                 : KafkaErrors.convertGroupError(error).error()));
     }
 
-    /** Returns a backend on the first listener's event loop, all of whose requests fail with {@code code}. */
-    private Backend createRefusedBackend(ErrorCode code) {
+    /** Returns a token context on the first listener's event loop, all of whose requests fail with {@code code}. */
+    private TokenContext createRefusedTokenContext(ErrorCode code) {
         KafkaLoop original = listeners.loops.getFirst();
         var loop = new KafkaLoop(
                 original.getConfig(),
@@ -224,7 +224,7 @@ class GroupCoordinatorTest {
                 new ReadMemory(1 << 20),
                 original.getHeap());
         loop.setView(original.getBrokers().view());
-        return loop.getBackend(EdgeSecurity.DISABLED.authenticate(null));
+        return loop.getTokenContext(EdgeSecurity.DISABLED.authenticate(null));
     }
 
     private record RefusingLoop(EventLoop loop, ErrorCode code) implements DelegatingLoop {

@@ -2,8 +2,8 @@ package io.tierstream.kafka;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.tierstream.kafka.backend.KafkaLoop;
 import io.tierstream.kafka.connection.KafkaConnection;
+import io.tierstream.kafka.context.KafkaLoop;
 import io.tierstream.kafka.group.GroupRequests;
 import io.tierstream.protocolserver.security.EdgeSecurity;
 import java.net.InetAddress;

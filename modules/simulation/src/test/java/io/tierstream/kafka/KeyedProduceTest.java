@@ -3,7 +3,7 @@ package io.tierstream.kafka;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.kafka.produce.ProducePipeline;
 import io.tierstream.kafka.produce.ProduceRequests;
 import io.tierstream.kafka.produce.SequenceGaps;
@@ -92,8 +92,8 @@ class KeyedProduceTest {
         stallOpenSession();
         var pipeline = new ProducePipeline(new SplittableRandom(1));
         ProduceRequestData request = listeners.createProduceRequest(-1, -1, -1, createValues(0, RECORD_COUNT));
-        CompletableFuture<?> abandonedResult = listeners.callListener(0, backend -> {
-            var produce = new ProduceRequests(backend, pipeline, () -> {});
+        CompletableFuture<?> abandonedResult = listeners.callListener(0, context -> {
+            var produce = new ProduceRequests(context, pipeline, () -> {});
             return produce.admitRequest(request).thenCompose(layouts -> produce.appendRecords(request, layouts));
         });
         listeners.world.runFor(Duration.ofSeconds(1));
@@ -114,7 +114,7 @@ class KeyedProduceTest {
         listeners.world.runFor(Duration.ofSeconds(1));
 
         listeners.processes.getFirst().pause();
-        listeners.world.runFor(Backend.REQUEST_TIMEOUT.plusSeconds(1));
+        listeners.world.runFor(TokenContext.REQUEST_TIMEOUT.plusSeconds(1));
         listeners.processes.getFirst().resume();
         listeners.world.getNetwork().heal();
 
@@ -132,7 +132,7 @@ class KeyedProduceTest {
                 .isEqualTo(Errors.NONE);
 
         boolean closed = listeners.awaitResult(
-                listeners.callListener(0, backend -> CompletableFuture.completedFuture(backend.closeIdleProducer())));
+                listeners.callListener(0, context -> CompletableFuture.completedFuture(context.closeIdleProducer())));
         assertThat(closed).isTrue();
 
         assertThat(listeners.awaitResult(listeners.sendBatch(0, 0, 2, List.of(2))))
@@ -213,7 +213,7 @@ class KeyedProduceTest {
         for (int index = 0; index < 6; index++) {
             lastResult = sendOnConnection(backlogPipeline, (short) 0, createValues(index * 10_000, 10_000));
         }
-        listeners.world.runFor(Backend.REQUEST_TIMEOUT.minusSeconds(1));
+        listeners.world.runFor(TokenContext.REQUEST_TIMEOUT.minusSeconds(1));
         assertThat(lastResult).isNotDone();
         List<Integer> expectedValues = createValues(RECORD_COUNT, 10_000);
 
@@ -267,8 +267,8 @@ class KeyedProduceTest {
     private CompletableFuture<?> sendOnConnection(ProducePipeline pipeline, short acks, List<Integer> values) {
         ProduceRequestData request =
                 listeners.createProduceRequest(-1, -1, -1, values).setAcks(acks);
-        return listeners.callListener(0, backend -> {
-            var produce = new ProduceRequests(backend, pipeline, () -> {});
+        return listeners.callListener(0, context -> {
+            var produce = new ProduceRequests(context, pipeline, () -> {});
             return produce.admitRequest(request).thenCompose(layouts -> produce.appendRecords(request, layouts));
         });
     }

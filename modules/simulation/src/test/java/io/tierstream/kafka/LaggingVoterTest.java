@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.kafka.KafkaGroupQuery;
 import io.tierstream.kafka.admin.ConfigRequests;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.context.ClientKind;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.kafka.fetch.OffsetQueries;
 import io.tierstream.kafka.group.CommittedOffsets;
 import io.tierstream.kafka.group.GroupCoordinator;
@@ -95,7 +95,7 @@ class LaggingVoterTest {
                 .setTopics(List.of(new ListOffsetsTopic().setName(TOPIC).setPartitions(List.of(partition))));
 
         var response = listeners.callListener(
-                LISTENER_WITHOUT_LAYOUT, backend -> new OffsetQueries(backend).listOffsets(request));
+                LISTENER_WITHOUT_LAYOUT, context -> new OffsetQueries(context).listOffsets(request));
         endOutage(listeners);
 
         assertThat(listeners
@@ -113,8 +113,8 @@ class LaggingVoterTest {
     void describesTheGroupsOfTheCurrentTopic(boolean allTopics) {
         SimulatedListeners listeners = startOutage(false);
 
-        var groups = listeners.callListener(LISTENER_WITHOUT_LAYOUT, backend -> {
-            var query = new KafkaGroupQuery(backend.getCluster());
+        var groups = listeners.callListener(LISTENER_WITHOUT_LAYOUT, context -> {
+            var query = new KafkaGroupQuery(context.getCluster());
             return allTopics ? query.describeAllGroups(10) : query.describeGroups(TOPIC);
         });
         endOutage(listeners);
@@ -132,7 +132,7 @@ class LaggingVoterTest {
                         .setConfigurationKeys(List.of("retention.ms"))));
 
         var response = listeners.callListener(
-                LISTENER_WITHOUT_LAYOUT, backend -> new ConfigRequests(backend).describeConfigs(request));
+                LISTENER_WITHOUT_LAYOUT, context -> new ConfigRequests(context).describeConfigs(request));
         endOutage(listeners);
 
         assertThat(listeners
@@ -206,7 +206,7 @@ class LaggingVoterTest {
                 .setGroupId(GROUP_ID)
                 .setTopics(List.of(new OffsetFetchRequestTopic().setName(topic).setPartitionIndexes(List.of(0))));
         var response = listeners.awaitResult(listeners.callListener(
-                listenerIndex, backend -> createOffsets(backend).fetchOffsets(request, ClientKind.JAVA)));
+                listenerIndex, context -> createOffsets(context).fetchOffsets(request, ClientKind.JAVA)));
         return response.topics().getFirst().partitions().getFirst().committedOffset();
     }
 
@@ -228,12 +228,12 @@ class LaggingVoterTest {
                 .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(offset)));
         var request = new OffsetCommitRequestData().setGroupId(GROUP_ID).setTopics(List.of(topic));
         return listeners
-                .callListener(listenerIndex, backend -> createOffsets(backend).commitOffsets(request, ChangeGuard.NONE))
+                .callListener(listenerIndex, context -> createOffsets(context).commitOffsets(request, ChangeGuard.NONE))
                 .thenApply(response ->
                         response.topics().getFirst().partitions().getFirst().errorCode());
     }
 
-    private static CommittedOffsets createOffsets(Backend backend) {
-        return new CommittedOffsets(backend, new GroupCoordinator(backend));
+    private static CommittedOffsets createOffsets(TokenContext context) {
+        return new CommittedOffsets(context, new GroupCoordinator(context));
     }
 }

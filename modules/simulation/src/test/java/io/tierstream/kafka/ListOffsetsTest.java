@@ -4,8 +4,8 @@ import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.context.ClientKind;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.kafka.fetch.OffsetQueries;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.testkit.ExpectedFailure;
@@ -97,7 +97,7 @@ class ListOffsetsTest {
                         .toList());
 
         var response =
-                listeners.callListener(0, backend -> new OffsetQueries(backend).listOffsets(request, ClientKind.JAVA));
+                listeners.callListener(0, context -> new OffsetQueries(context).listOffsets(request, ClientKind.JAVA));
         listeners.world.runUntil(response::isDone, Duration.ofSeconds(2));
 
         assertThat(response.join().topics())
@@ -119,7 +119,7 @@ class ListOffsetsTest {
             long startNanos = listeners.client.getLoop().getNanos();
             List<ListOffsetsPartitionResponse> results = listOffsets(partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
             assertThat(Duration.ofNanos(listeners.client.getLoop().getNanos() - startNanos))
-                    .isLessThan(Backend.REQUEST_TIMEOUT.plusSeconds(1));
+                    .isLessThan(TokenContext.REQUEST_TIMEOUT.plusSeconds(1));
             assertThat(results)
                     .allMatch(result ->
                             result.offset() == 1 || result.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code());
@@ -196,7 +196,7 @@ class ListOffsetsTest {
                 .add(new ListOffsetsPartition().setPartitionIndex(partition).setTimestamp(timestamp)));
         var request = new ListOffsetsRequestData().setTopics(List.of(topic));
         return listeners
-                .awaitResult(listeners.callListener(0, backend -> new OffsetQueries(backend).listOffsets(request)))
+                .awaitResult(listeners.callListener(0, context -> new OffsetQueries(context).listOffsets(request)))
                 .topics()
                 .getFirst()
                 .partitions();

@@ -65,7 +65,7 @@ class ListenerMemoryTest {
     void refusesGroupsAndMembersUntilOthersHaveExpired() {
         var listeners = new SimulatedListeners(1, true, HEAP_BYTES);
         GroupCoordinator coordinator = listeners.awaitResult(
-                listeners.callListener(0, backend -> completedFuture(new GroupCoordinator(backend))));
+                listeners.callListener(0, context -> completedFuture(new GroupCoordinator(context))));
         joinGroup(listeners, coordinator, "first", 40 << 10);
         assertThatThrownBy(() -> joinGroup(listeners, coordinator, "second", 40 << 10))
                 .hasCauseInstanceOf(GroupMaxSizeReachedException.class);
@@ -84,7 +84,7 @@ class ListenerMemoryTest {
                 .toList();
         var request = new FetchRequestData()
                 .setTopics(List.of(new FetchTopic().setTopic(TOPIC).setPartitions(partitions)));
-        listeners.awaitResult(listeners.callListener(0, backend -> new FetchSession(backend).fetchRecords(request)));
+        listeners.awaitResult(listeners.callListener(0, context -> new FetchSession(context).fetchRecords(request)));
     }
 
     private static void joinGroup(

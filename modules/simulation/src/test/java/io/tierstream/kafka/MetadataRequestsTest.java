@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.kafka.admin.MetadataRequests;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.ClientKind;
-import io.tierstream.kafka.backend.KafkaLoop;
-import io.tierstream.kafka.backend.LeaderEpochs;
 import io.tierstream.kafka.connection.SupportedApis;
+import io.tierstream.kafka.context.ClientKind;
+import io.tierstream.kafka.context.KafkaLoop;
+import io.tierstream.kafka.context.LeaderEpochs;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.NodeInfo;
@@ -49,7 +49,7 @@ class MetadataRequestsTest {
                 .getNetwork()
                 .partition(
                         List.of(listeners.processes.get(listenerIndex).getAddress()), listeners.cluster.getAddresses());
-        listeners.world.runFor(Backend.REQUEST_TIMEOUT);
+        listeners.world.runFor(TokenContext.REQUEST_TIMEOUT);
         assertThat(fetchLeaderId(listenerIndex)).isPositive().isNotEqualTo(ownerId);
 
         listeners.world.getNetwork().heal();
@@ -90,7 +90,7 @@ class MetadataRequestsTest {
         List<CompletableFuture<MetadataResponseData>> requests = Stream.of(
                         ClientKind.OTHER, ClientKind.OTHER, ClientKind.JAVA, ClientKind.JAVA)
                 .map(kind -> listeners.callListener(
-                        0, backend -> new MetadataRequests(backend).describeCluster(request, (short) 10, kind)))
+                        0, context -> new MetadataRequests(context).describeCluster(request, (short) 10, kind)))
                 .toList();
 
         assertThat(listeners.awaitResult(Futures.collectResults(requests)))
@@ -150,7 +150,7 @@ class MetadataRequestsTest {
         request.topics().add(topic);
 
         var response = listeners.awaitResult(
-                listeners.callListener(0, backend -> LeaderEpochs.findEndOffsets(backend, request)));
+                listeners.callListener(0, context -> LeaderEpochs.findEndOffsets(context, request)));
 
         assertThat(response.topics().find(TOPIC).partitions().getFirst().endOffset())
                 .isEqualTo(expectedEndOffset);
@@ -168,7 +168,7 @@ class MetadataRequestsTest {
         var network = listeners.world.getNetwork();
         listeners.cluster.getAddresses().forEach(address -> network.blockService(address, Service.CONTROLLER));
 
-        var response = listeners.callListener(0, backend -> LeaderEpochs.findEndOffsets(backend, request));
+        var response = listeners.callListener(0, context -> LeaderEpochs.findEndOffsets(context, request));
         listeners.world.runFor(Duration.ofSeconds(5));
         listeners.cluster.getAddresses().forEach(address -> network.unblockService(address, Service.CONTROLLER));
 
@@ -190,7 +190,7 @@ class MetadataRequestsTest {
                 .getNetwork()
                 .partition(List.of(listeners.processes.getFirst().getAddress()), listeners.cluster.getAddresses());
         var requests = List.of(sendRequest(0, request), sendRequest(0, request));
-        listeners.world.runFor(Backend.REQUEST_TIMEOUT.plusSeconds(5));
+        listeners.world.runFor(TokenContext.REQUEST_TIMEOUT.plusSeconds(5));
         assertThat(requests).allMatch(CompletableFuture::isCompletedExceptionally);
 
         listeners.world.getNetwork().heal();
@@ -200,7 +200,7 @@ class MetadataRequestsTest {
     private CompletableFuture<MetadataResponseData> sendRequest(int listenerIndex, MetadataRequestData request) {
         return listeners.callListener(
                 listenerIndex,
-                backend -> new MetadataRequests(backend).describeCluster(request, (short) 8, ClientKind.OTHER));
+                context -> new MetadataRequests(context).describeCluster(request, (short) 8, ClientKind.OTHER));
     }
 
     private static void addAllBrokers(KafkaLoop loop) {
@@ -218,7 +218,7 @@ class MetadataRequestsTest {
         return listeners
                 .awaitResult(listeners.callListener(
                         0,
-                        backend -> new MetadataRequests(backend).describeCluster(request, (short) 10, ClientKind.JAVA)))
+                        context -> new MetadataRequests(context).describeCluster(request, (short) 10, ClientKind.JAVA)))
                 .topics()
                 .find(TOPIC)
                 .partitions()

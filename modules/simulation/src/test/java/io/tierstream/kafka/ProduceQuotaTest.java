@@ -10,7 +10,7 @@ import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
-import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.context.KafkaLoop;
 import io.tierstream.kafka.group.GroupRequests;
 import io.tierstream.kafka.produce.ProducePipeline;
 import io.tierstream.protocol.event.EventRecord;

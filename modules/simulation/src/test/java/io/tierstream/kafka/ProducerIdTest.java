@@ -38,7 +38,7 @@ class ProducerIdTest {
         for (int count = 0; count < view.containers().size(); count++) {
             var response = listeners.awaitResult(listeners.callListener(
                     0,
-                    backend -> new ProduceRequests(backend, new ProducePipeline(new SplittableRandom(1)), () -> {})
+                    context -> new ProduceRequests(context, new ProducePipeline(new SplittableRandom(1)), () -> {})
                             .initProducerId(new InitProducerIdRequestData().setTransactionalId(null))));
             assertThat(response.errorCode()).isZero();
             containerIds.add(ProduceRequests.getProgressContainerId(response.producerId()));

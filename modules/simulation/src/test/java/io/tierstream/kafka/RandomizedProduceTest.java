@@ -4,7 +4,7 @@ import static io.tierstream.kafka.SimulatedListeners.KEY_COUNT;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.testkit.SimulatedProcess;
@@ -89,7 +89,7 @@ class RandomizedProduceTest {
             }
             producer.runRandomRound();
         }
-        listeners.world.runFor(MAX_FAULT_DURATION.plus(Backend.REQUEST_TIMEOUT));
+        listeners.world.runFor(MAX_FAULT_DURATION.plus(TokenContext.REQUEST_TIMEOUT));
 
         assertThat(producer.acknowledgedValues).hasSizeGreaterThan(ROUND_COUNT / 10);
         assertThat(listeners.readValues())
@@ -106,7 +106,7 @@ class RandomizedProduceTest {
                 .forEach(node -> listeners.world.getNetwork().blockLink(node, listener.getAddress())));
         producer.runRandomRound();
         producer.runRandomRound();
-        listeners.world.runFor(Backend.REQUEST_TIMEOUT.plusSeconds(1));
+        listeners.world.runFor(TokenContext.REQUEST_TIMEOUT.plusSeconds(1));
         listeners.world.getNetwork().heal();
     }
 

@@ -16,7 +16,7 @@ import io.tierstream.client.kafka.KafkaGroupQuery;
 import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
-import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.context.ClientKind;
 import io.tierstream.kafka.group.CommittedOffsets;
 import io.tierstream.kafka.group.GroupCoordinator;
 import io.tierstream.protocol.event.EventRecord;
@@ -243,7 +243,7 @@ class RangeTopicTest {
         long offset = listeners
                 .awaitResult(listeners.callListener(
                         0,
-                        backend -> new CommittedOffsets(backend, new GroupCoordinator(backend))
+                        context -> new CommittedOffsets(context, new GroupCoordinator(context))
                                 .fetchOffsets(request, ClientKind.JAVA)))
                 .topics()
                 .getFirst()
@@ -350,7 +350,7 @@ class RangeTopicTest {
                         .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(offset)))));
         listeners.awaitResult(listeners.callListener(
                 0,
-                backend -> new CommittedOffsets(backend, new GroupCoordinator(backend))
+                context -> new CommittedOffsets(context, new GroupCoordinator(context))
                         .commitOffsets(commit, ChangeGuard.NONE)));
     }
 

@@ -11,8 +11,8 @@ import io.tierstream.client.KafkaGroupDescription.Partition;
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.kafka.KafkaGroupQuery;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.context.ClientKind;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.kafka.group.CommittedOffsets;
 import io.tierstream.kafka.group.GroupCoordinator;
 import io.tierstream.protocol.message.Message.Request;
@@ -100,7 +100,7 @@ class RestoredOffsetsTest {
                 .setTopics(List.of(new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(0))));
 
         CompletableFuture<OffsetFetchResponseData> response =
-                listeners.callListener(0, backend -> createOffsets(backend).fetchOffsets(request, ClientKind.JAVA));
+                listeners.callListener(0, context -> createOffsets(context).fetchOffsets(request, ClientKind.JAVA));
         listeners.world.runFor(Duration.ofSeconds(2));
         listeners.awaitResult(listeners.admin.restoreCluster());
 
@@ -134,7 +134,7 @@ class RestoredOffsetsTest {
         var request = new OffsetCommitRequestData().setGroupId(GROUP_ID).setTopics(List.of(topic));
 
         var response =
-                listeners.callListener(0, backend -> createOffsets(backend).commitOffsets(request, ChangeGuard.NONE));
+                listeners.callListener(0, context -> createOffsets(context).commitOffsets(request, ChangeGuard.NONE));
         listeners.world.runFor(Duration.ofSeconds(5));
         boolean answeredDuringOutage = response.isDone();
         listeners
@@ -154,10 +154,10 @@ class RestoredOffsetsTest {
                 .setGroupId(GROUP_ID)
                 .setTopics(List.of(new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(0))));
         listeners.awaitResult(
-                listeners.callListener(0, backend -> backend.getLayouts().fetchLayout(TOPIC)));
+                listeners.callListener(0, context -> context.getLayouts().fetchLayout(TOPIC)));
         assertThat(listeners
                         .awaitResult(listeners.callListener(
-                                0, backend -> createOffsets(backend).fetchOffsets(fetch, ClientKind.JAVA)))
+                                0, context -> createOffsets(context).fetchOffsets(fetch, ClientKind.JAVA)))
                         .topics()
                         .getFirst()
                         .partitions()
@@ -317,7 +317,7 @@ class RestoredOffsetsTest {
 
     private static List<KafkaGroupDescription> describeGroups(SimulatedListeners listeners, String topic) {
         return listeners.awaitResult(
-                listeners.callListener(0, backend -> new KafkaGroupQuery(backend.getCluster()).describeGroups(topic)));
+                listeners.callListener(0, context -> new KafkaGroupQuery(context.getCluster()).describeGroups(topic)));
     }
 
     /** Commits {@code offset} in partition 0. */
@@ -334,7 +334,7 @@ class RestoredOffsetsTest {
                         .setCommittedOffset(offset)));
         var request = new OffsetCommitRequestData().setGroupId(groupId).setTopics(List.of(offsets));
         listeners.awaitResult(
-                listeners.callListener(0, backend -> createOffsets(backend).commitOffsets(request, ChangeGuard.NONE)));
+                listeners.callListener(0, context -> createOffsets(context).commitOffsets(request, ChangeGuard.NONE)));
     }
 
     private static SimulatedListeners createGroup() {
@@ -359,7 +359,7 @@ class RestoredOffsetsTest {
         assertThat(listeners.awaitResult(listeners.admin.listStreams())).isEmpty();
     }
 
-    private static CommittedOffsets createOffsets(Backend backend) {
-        return new CommittedOffsets(backend, new GroupCoordinator(backend));
+    private static CommittedOffsets createOffsets(TokenContext context) {
+        return new CommittedOffsets(context, new GroupCoordinator(context));
     }
 }

@@ -46,7 +46,7 @@ final class SimulatedConsumer {
         this.listenerIndex = listenerIndex;
         this.partition = partition;
         this.session = listeners.awaitResult(
-                listeners.callListener(listenerIndex, backend -> completedFuture(new FetchSession(backend))));
+                listeners.callListener(listenerIndex, context -> completedFuture(new FetchSession(context))));
     }
 
     PartitionData fetchRecords(long offset) {
@@ -111,7 +111,7 @@ final class SimulatedConsumer {
                                 .setTimestamp(timestamp)))));
         ListOffsetsPartitionResponse response = listeners
                 .awaitResult(listeners.callListener(
-                        listenerIndex, backend -> new OffsetQueries(backend).listOffsets(request)))
+                        listenerIndex, context -> new OffsetQueries(context).listOffsets(request)))
                 .topics()
                 .getFirst()
                 .partitions()

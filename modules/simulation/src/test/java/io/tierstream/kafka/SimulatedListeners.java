@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.reader.ReadMemory;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.KafkaConfig;
-import io.tierstream.kafka.backend.KafkaLoop;
-import io.tierstream.kafka.backend.ListenerHeap;
+import io.tierstream.kafka.context.KafkaConfig;
+import io.tierstream.kafka.context.KafkaLoop;
+import io.tierstream.kafka.context.ListenerHeap;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.kafka.produce.ProducePipeline;
 import io.tierstream.kafka.produce.ProduceRequests;
 import io.tierstream.protocol.model.Bytes;
@@ -147,10 +147,10 @@ final class SimulatedListeners {
         return new SimulatedListeners(world, _ -> next, AdminOperations::getClusterStatus, 1 << 30);
     }
 
-    <T> CompletableFuture<T> callListener(int listenerIndex, Function<Backend, CompletableFuture<T>> call) {
+    <T> CompletableFuture<T> callListener(int listenerIndex, Function<TokenContext, CompletableFuture<T>> call) {
         KafkaLoop loop = loops.get(listenerIndex);
         return CompletableFuture.completedFuture(EdgeSecurity.DISABLED.authenticate(null))
-                .thenComposeAsync(session -> call.apply(loop.getBackend(session)), loop.getEventLoop());
+                .thenComposeAsync(session -> call.apply(loop.getTokenContext(session)), loop.getEventLoop());
     }
 
     /** Holds the messages between a listener and the nodes, until the network is healed. */
@@ -194,8 +194,8 @@ final class SimulatedListeners {
 
     CompletableFuture<PartitionProduceResponse> sendRequest(
             int listenerIndex, ProducePipeline pipeline, ProduceRequestData request) {
-        return callListener(listenerIndex, backend -> {
-                    var produce = new ProduceRequests(backend, pipeline, () -> {});
+        return callListener(listenerIndex, context -> {
+                    var produce = new ProduceRequests(context, pipeline, () -> {});
                     return produce.admitRequest(request)
                             .thenCompose(layouts -> produce.appendRecords(request, layouts));
                 })

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.client.writer.StreamWriter;
-import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.context.KafkaLoop;
 import io.tierstream.kafka.group.GroupRequests;
 import io.tierstream.kafka.produce.ProducerPool;
 import io.tierstream.protocol.event.EventRecord;
@@ -201,7 +201,7 @@ class UnacknowledgedProduceTest {
         recreateTopic(false, 0);
         StreamWriter writer = listeners.awaitResult(listeners.callListener(
                 0,
-                backend -> ProducerPool.of(backend).getWriterFactory().openWriter(TOPIC, WriterOptions.DEFAULT, 10)));
+                context -> ProducerPool.of(context).getWriterFactory().openWriter(TOPIC, WriterOptions.DEFAULT, 10)));
         writer.disableDeliveryTimeout();
         Map<Long, String> outcomes = new TreeMap<>();
 
@@ -260,9 +260,9 @@ class UnacknowledgedProduceTest {
         long endOffset = listeners
                 .awaitResult(listeners.callListener(
                         0,
-                        backend -> backend.getLayouts()
+                        context -> context.getLayouts()
                                 .getLayout(TOPIC)
-                                .thenCompose(layout -> backend.getPartitions().findLastLink(layout, 0))))
+                                .thenCompose(layout -> context.getPartitions().findLastLink(layout, 0))))
                 .getEndOffset();
         assertThat(endOffset).isEqualTo(66);
     }
@@ -385,7 +385,7 @@ class UnacknowledgedProduceTest {
 
     private SimulatedToken reconnectWithToken() throws SSLException {
         var token = new SimulatedToken();
-        loop.getBackend(token.createSession()); // The connection finds this backend by its token id.
+        loop.getTokenContext(token.createSession()); // The connection finds this token context by its token id.
         channel.finishAndReleaseAll();
         channel = KafkaChannels.openChannel(loop, new GroupRequests(loop), token.createSecurity());
         KafkaChannels.writeRequest(

@@ -2,8 +2,8 @@ package io.tierstream.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.protocol.message.AppendMessage.ContainerTimestamp;
 import io.tierstream.protocol.message.AppendMessage.GetStamp;
-import io.tierstream.protocol.message.AppendMessage.Stamp;
 import io.tierstream.protocol.message.MetricsMessage.ContainerMetrics;
 import io.tierstream.protocol.message.MetricsMessage.GetContainerMetrics;
 import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
@@ -121,7 +121,11 @@ class WriterExpiryTest extends StoreFixture {
     private int fetchStamp() {
         TestConnection connection = connect();
         connection.send(new GetStamp());
-        return connection.received.getMessages(Stamp.class).getFirst().stamp();
+        return connection
+                .received
+                .getMessages(ContainerTimestamp.class)
+                .getFirst()
+                .stamp();
     }
 
     private ContainerMetrics fetchMetrics() {

@@ -48,12 +48,12 @@ final class ChurningWriters {
     private final AtomicInteger nextEventNumber = new AtomicInteger();
     private final AtomicInteger finishedSessionCount = new AtomicInteger();
 
-    ChurningWriters(BenchCluster cluster, WriterChurnScenario.Churn churn, LoadRun bystander) {
+    ChurningWriters(BenchCluster cluster, WriterChurnScenario.Churn churn, LoadRun controlRun) {
         this.cluster = cluster;
         this.churn = churn;
-        this.streamName = bystander.getStreamName() + "-sessions";
-        this.clock = bystander.getClock();
-        this.report = bystander.getReport();
+        this.streamName = controlRun.getStreamName() + "-sessions";
+        this.clock = controlRun.getClock();
+        this.report = controlRun.getReport();
         this.options = WriterOptions.DEFAULT.withDeliveryTimeout(churn.deliveryTimeout());
         this.namedWriters = IntStream.range(0, churn.namedWriterCount())
                 .mapToObj(NamedWriter::new)
@@ -61,7 +61,7 @@ final class ChurningWriters {
         List<Bytes> splitKeys = IntStream.range(1, SEGMENT_COUNT)
                 .mapToObj(index -> Bytes.wrap(createKey(index * KEY_COUNT / SEGMENT_COUNT)))
                 .toList();
-        bystander.getAdmin().createStream(streamName, StreamConfig.DEFAULT, splitKeys);
+        controlRun.getAdmin().createStream(streamName, StreamConfig.DEFAULT, splitKeys);
     }
 
     int getFinishedSessionCount() {

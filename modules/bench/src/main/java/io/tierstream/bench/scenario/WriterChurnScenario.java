@@ -29,7 +29,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Short writer sessions beside a steady bystander stream. At even intervals it samples the deduplication state, the
+ * Short writer sessions beside a steady control stream. At even intervals it samples the deduplication state, the
  * checkpoints and the live heap, and times a failover. All four must level off.
  */
 public final class WriterChurnScenario {
@@ -46,7 +46,7 @@ public final class WriterChurnScenario {
     /** What the later half of the samples may be of the earlier half. State that followed the sessions would exceed it. */
     private static final double MAX_GROWTH_FACTOR = 1.5;
 
-    /** The bystander's load ends with the sessions, or after this multiple of their scheduled time and recoveries. */
+    /** The control stream's load ends with the sessions, or after this multiple of their scheduled time and recoveries. */
     private static final int MAX_DURATION_FACTOR = 4;
 
     private final BenchCluster cluster;
@@ -70,35 +70,36 @@ public final class WriterChurnScenario {
         }
     }
 
-    private WriterChurnScenario(BenchCluster cluster, Churn churn, LoadRun bystander) {
+    private WriterChurnScenario(BenchCluster cluster, Churn churn, LoadRun controlRun) {
         this.cluster = cluster;
         this.faults = cluster.getFaultControl("writer-churn");
-        this.clock = bystander.getClock();
-        this.writers = new ChurningWriters(cluster, churn, bystander);
+        this.clock = controlRun.getClock();
+        this.writers = new ChurningWriters(cluster, churn, controlRun);
     }
 
-    /** Runs until all sessions have ended. {@code options} describe the bystander, apart from their duration. */
+    /** Runs until all sessions have ended. {@code options} describe the control stream, apart from their duration. */
     public static Report runScenario(BenchOptions options, Churn churn, BenchCluster.Launcher launcher)
             throws IOException, InterruptedException {
         Duration scheduledTime = Duration.ofSeconds(Math.ceilDiv(churn.sessionCount(), churn.sessionsPerSecond()));
-        BenchOptions bystanderOptions =
+        BenchOptions controlOptions =
                 options.withDuration(scheduledTime.plus(RECOVERY_TIMEOUT).multipliedBy(MAX_DURATION_FACTOR));
-        var workload = LoadRun.Workload.createSteady("writer-churn", bystanderOptions, StreamConfig.DEFAULT);
+        var workload = LoadRun.Workload.createSteady("writer-churn", controlOptions, StreamConfig.DEFAULT);
         try (BenchCluster cluster = launcher.launchCluster(
                         Map.of(), options.withDuration(scheduledTime).estimateAppendedBytes());
-                var bystander = new LoadRun(bystanderOptions, cluster, workload)) {
-            var scenario = new WriterChurnScenario(cluster, churn, bystander);
-            bystander.start();
+                var controlRun = new LoadRun(controlOptions, cluster, workload)) {
+            var scenario = new WriterChurnScenario(cluster, churn, controlRun);
+            controlRun.start();
             scenario.clock.sleepUntil(options.warmup());
             List<Map<String, Object>> samples = scenario.sampleSessions(churn);
-            long endSecond = bystander.stopLoad();
-            Report report = bystander.finish();
+            long endSecond = controlRun.stopLoad();
+            Report report = controlRun.finish();
             long startSecond = options.warmup().toSeconds();
             report.put("session_count", churn.sessionCount());
             report.put("sessions_per_s", churn.sessionCount() / (endSecond - startSecond));
             report.put("verified_session_event_count", scenario.writers.verifyEvents());
             listGrowingFields(samples).forEach(report::addMiss);
-            scenario.addBystanderFigures(report, bystander.getGenerator().getAppendLatencies(), startSecond, endSecond);
+            scenario.addControlStreamMetrics(
+                    report, controlRun.getGenerator().getAppendLatencies(), startSecond, endSecond);
             report.putVerdict();
             report.put("samples", samples);
             return report;
@@ -146,15 +147,15 @@ public final class WriterChurnScenario {
                 "checkpoint_bytes",
                 metrics.stream().mapToLong(ContainerMetrics::checkpointBytes).sum());
 
-        int victimId = faults.getNodeIds().stream()
+        int faultyNodeId = faults.getNodeIds().stream()
                 .filter(nodeId -> nodeId != snapshot.getLeaderId())
                 .max(Comparator.comparingLong(
                         nodeId -> countWriterEntries(snapshot.status().view(), metrics, nodeId)))
                 .orElseThrow();
         int startSecond = getSecond();
         writers.takeMaxLatencyMillis();
-        faults.killNode(victimId);
-        awaitCluster("replace nodeId=" + victimId, current -> current.isServing() && !current.isUp(victimId));
+        faults.killNode(faultyNodeId);
+        awaitCluster("replace nodeId=" + faultyNodeId, current -> current.isServing() && !current.isUp(faultyNodeId));
         Thread.sleep(RESEND_DURATION);
         sample.put("failover_ms", writers.takeMaxLatencyMillis());
 
@@ -164,8 +165,8 @@ public final class WriterChurnScenario {
             heapBytes += LiveHeap.measureBytes(node);
         }
         sample.put("live_heap_bytes", heapBytes);
-        faults.startNode(victimId);
-        awaitCluster("use nodeId=" + victimId + " again", current -> current.isBalanced(faults.getNodeIds()));
+        faults.startNode(faultyNodeId);
+        awaitCluster("use nodeId=" + faultyNodeId + " again", current -> current.isBalanced(faults.getNodeIds()));
         disturbedSeconds.set(Math.max(0, startSecond - 1), getSecond() + 2);
         return sample;
     }
@@ -194,7 +195,7 @@ public final class WriterChurnScenario {
                 .orElse(0);
     }
 
-    private void addBystanderFigures(Report report, LatencyRecorder latencies, long startSecond, long endSecond) {
+    private void addControlStreamMetrics(Report report, LatencyRecorder latencies, long startSecond, long endSecond) {
         List<Double> windowMillis = new ArrayList<>();
         for (long second = startSecond; second < endSecond; second += WINDOW_SECONDS) {
             windowMillis.add(getUndisturbedP99Millis(latencies, second, second + WINDOW_SECONDS));

@@ -99,7 +99,7 @@ final class SlicePipeline {
         private final Map<Read, Long> byteCounts = new HashMap<>();
         private long usedBytes;
 
-        boolean admits(Run run, Slice slice, long byteCount) {
+        boolean canAdmitSlice(Run run, Slice slice, long byteCount) {
             if (!reader.isUrgent(run.cursor, slice)) {
                 return false;
             }
@@ -261,7 +261,7 @@ final class SlicePipeline {
             }
             boolean fits = credited ? mayRequestObject(slice) : reservedBytes == 0 || mayStartFetch(slice);
             boolean overBudget = needed && (undecodedCount >= MAX_FETCH_COUNT || !fits);
-            if (overBudget && !fetchOverdraft.admits(run, slice, slice.byteLength())) {
+            if (overBudget && !fetchOverdraft.canAdmitSlice(run, slice, slice.byteLength())) {
                 return;
             }
             if (needed && sharedMemory != null && !sharedMemory.tryStartFetch(slice.byteLength(), this::advanceReads)) {
@@ -341,7 +341,7 @@ final class SlicePipeline {
             boolean overBudget = !read.credited
                     && reservedBytes > undecodedBytes
                     && reservedBytes - read.reservedBytes + decodedBytes > budgetBytes;
-            if (overBudget && !decodingOverdraft.admits(next.run(), read.slice, decodedBytes)) {
+            if (overBudget && !decodingOverdraft.canAdmitSlice(next.run(), read.slice, decodedBytes)) {
                 break;
             }
             if (sharedMemory != null

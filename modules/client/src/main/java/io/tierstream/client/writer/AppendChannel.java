@@ -13,6 +13,7 @@ import io.tierstream.protocol.message.AppendMessage.AppendResult;
 import io.tierstream.protocol.message.AppendMessage.BatchPaced;
 import io.tierstream.protocol.message.AppendMessage.CloseWriter;
 import io.tierstream.protocol.message.AppendMessage.CompressedAppend;
+import io.tierstream.protocol.message.AppendMessage.ContainerTimestamp;
 import io.tierstream.protocol.message.AppendMessage.DictionaryOffered;
 import io.tierstream.protocol.message.AppendMessage.Duplicates;
 import io.tierstream.protocol.message.AppendMessage.GetStamp;
@@ -21,7 +22,6 @@ import io.tierstream.protocol.message.AppendMessage.Refusal;
 import io.tierstream.protocol.message.AppendMessage.ReportAppendTimes;
 import io.tierstream.protocol.message.AppendMessage.SegmentReady;
 import io.tierstream.protocol.message.AppendMessage.SetDictionary;
-import io.tierstream.protocol.message.AppendMessage.Stamp;
 import io.tierstream.protocol.message.AppendMessage.WriterThrottled;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
@@ -215,7 +215,7 @@ final class AppendChannel implements OwnerConnection.Listener {
     public void onMessage(Message message) {
         if (message instanceof AppendResult result && result.batchCount() <= sentBatches.getEndNumber()) {
             handleResult(result);
-        } else if (message instanceof Stamp issued) {
+        } else if (message instanceof ContainerTimestamp issued) {
             stamp = issued.stamp();
             stampNanos = loop.getNanos();
             stampRequested = false;

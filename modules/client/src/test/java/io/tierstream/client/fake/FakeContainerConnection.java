@@ -12,6 +12,7 @@ import io.tierstream.protocol.message.AppendMessage.AppendResult;
 import io.tierstream.protocol.message.AppendMessage.BatchPaced;
 import io.tierstream.protocol.message.AppendMessage.CloseWriter;
 import io.tierstream.protocol.message.AppendMessage.CompressedAppend;
+import io.tierstream.protocol.message.AppendMessage.ContainerTimestamp;
 import io.tierstream.protocol.message.AppendMessage.DictionaryOffered;
 import io.tierstream.protocol.message.AppendMessage.Duplicates;
 import io.tierstream.protocol.message.AppendMessage.GetStamp;
@@ -20,7 +21,6 @@ import io.tierstream.protocol.message.AppendMessage.Refusal;
 import io.tierstream.protocol.message.AppendMessage.ReportAppendTimes;
 import io.tierstream.protocol.message.AppendMessage.SegmentReady;
 import io.tierstream.protocol.message.AppendMessage.SetDictionary;
-import io.tierstream.protocol.message.AppendMessage.Stamp;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.ExpectCluster;
 import io.tierstream.protocol.message.Message.Failure;
@@ -90,7 +90,7 @@ final class FakeContainerConnection implements ConnectionHandler {
         if (message instanceof OpenWriter open) {
             assertThat(sessions.put(open.writerHandle(), open.session())).isNull();
         } else if (message instanceof GetStamp) {
-            connection.send(new Stamp(1));
+            connection.send(new ContainerTimestamp(1));
         } else if (message instanceof SetDictionary set) {
             dictionaries.put(set.writerHandle(), set.dictionary());
         } else if (message instanceof CloseWriter close) {

@@ -146,7 +146,10 @@ public final class ClusterClock {
     public void confirmClocks(long operatorTimeMicros, Consumer<Message> reply) {
         Median median = reports.findMedian();
         if (median == null) {
-            throw new TierstreamException(ErrorCode.UNAVAILABLE, "a majority of the nodes has not reported its clocks");
+            throw new TierstreamException(
+                    ErrorCode.UNAVAILABLE,
+                    "reportedNodeCount=%d nodes have reported their clocks, below majorityCount=%d"
+                            .formatted(reports.listClocks().size(), reports.getMajorityCount()));
         } else if (committing) {
             throw new TierstreamException(ErrorCode.UNAVAILABLE, "the last record of the time has not committed yet");
         }

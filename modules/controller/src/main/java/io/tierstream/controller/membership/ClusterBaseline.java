@@ -60,7 +60,7 @@ record ClusterBaseline(
         for (Map.Entry<Integer, WorkReport> entry : newReports.entrySet()) {
             WorkReport report = entry.getValue();
             peak = Math.max(peak, (double) report.commits().bytesPerSecond());
-            if (isPrompt(report)) {
+            if (hasLowCommitLatency(report)) {
                 promptCount++;
                 report.commits().laggingNodeIds().forEach(nodeId -> lagCounts.merge(nodeId, 1, Integer::sum));
             } else if (isSlow(report) && report.commits().bytesPerSecond() > 0) {
@@ -105,7 +105,7 @@ record ClusterBaseline(
         return report.commits().delayMillis() >= SLOW_COMMIT_MILLIS;
     }
 
-    static boolean isPrompt(WorkReport report) {
+    static boolean hasLowCommitLatency(WorkReport report) {
         return report.commits().delayMillis() < SLOW_COMMIT_MILLIS / HealthPolicy.OUTLIER_FACTOR;
     }
 

@@ -133,7 +133,7 @@ final class HealthPolicy {
             int nodeId, WorkReport report, boolean recovering, ClusterBaseline cluster) {
         int otherHalfCount = (cluster.reports().size() - 1) / 2;
         boolean othersPrompt = !cluster.isOverloaded()
-                && cluster.promptStoreCount() - (ClusterBaseline.isPrompt(report) ? 1 : 0) > otherHalfCount;
+                && cluster.promptStoreCount() - (ClusterBaseline.hasLowCommitLatency(report) ? 1 : 0) > otherHalfCount;
         if (!cluster.isOverloaded()
                 && ClusterBaseline.isSlow(report)
                 && countFasterStores(report, cluster) > otherHalfCount
@@ -215,7 +215,7 @@ final class HealthPolicy {
 
     /** A single report can be caused by the reporter's own link, and the prompt commits of the node itself refute it. */
     private static boolean isReplicaLagging(int nodeId, WorkReport report, ClusterBaseline cluster) {
-        boolean commitsPromptly = ClusterBaseline.isPrompt(report)
+        boolean commitsPromptly = ClusterBaseline.hasLowCommitLatency(report)
                 && report.commits().bytesPerSecond() > 0
                 && !report.commits().laggingNodeIds().contains(nodeId);
         return cluster.lagReportCounts().getOrDefault(nodeId, 0) >= (commitsPromptly ? 2 : 1);

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.Futures;
-import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.Topic;
@@ -37,7 +37,7 @@ import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 
 /** Serves DescribeConfigs, AlterConfigs and IncrementalAlterConfigs. Only the settings of topics can be altered. */
-public record ConfigRequests(Backend backend) {
+public record ConfigRequests(TokenContext context) {
     public CompletableFuture<DescribeConfigsResponseData> describeConfigs(DescribeConfigsRequestData request) {
         return Futures.collectResults(
                         request.resources().stream().map(this::describeResource).toList())
@@ -113,7 +113,7 @@ public record ConfigRequests(Backend backend) {
         if (resourceType != ConfigResource.Type.TOPIC.id()) {
             return completedFuture(new ApiError(Errors.INVALID_REQUEST, "only the settings of topics can be altered"));
         }
-        return TopicRequests.convertOutcome(backend.getCluster()
+        return TopicRequests.convertOutcome(context.getCluster()
                 .fetchCurrentLayout(name, false)
                 .thenCompose(layout -> {
                     StreamInfo stream = layout.stream();
@@ -129,7 +129,7 @@ public record ConfigRequests(Backend backend) {
                             .toList();
                     return validateOnly
                             ? completedFuture(layout)
-                            : new AdminOperations(backend.getCluster(), guard)
+                            : new AdminOperations(context.getCluster(), guard)
                                     .updateStream(
                                             name,
                                             createUpdate(stream, settings),
@@ -158,7 +158,7 @@ public record ConfigRequests(Backend backend) {
         Map<String, DescribeConfigsResourceResult> entries = new TreeMap<>();
         CompletableFuture<?> lookup = completedFuture(true);
         if (resource.resourceType() == ConfigResource.Type.TOPIC.id()) {
-            lookup = backend.getTopicCluster()
+            lookup = context.getTopicCluster()
                     .fetchCurrentLayout(resource.resourceName(), false)
                     .thenAccept(layout -> entries.putAll(describeTopic(layout.stream())));
         } else if (resource.resourceType() == ConfigResource.Type.BROKER.id()
@@ -188,7 +188,7 @@ public record ConfigRequests(Backend backend) {
 
     /** Returns the defaults that tools read before they create topics. Metadata names one replica for each partition. */
     private Map<String, String> describeBroker() {
-        int automaticCount = backend.getConfig().automaticPartitionCount();
+        int automaticCount = context.getConfig().automaticPartitionCount();
         return Map.of(
                 "auto.create.topics.enable", String.valueOf(automaticCount > 0),
                 "num.partitions", String.valueOf(Math.max(automaticCount, 1)),

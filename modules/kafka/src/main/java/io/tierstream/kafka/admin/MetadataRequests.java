@@ -4,13 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.Futures;
-import io.tierstream.kafka.backend.AuthorizedOperations;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.Brokers;
-import io.tierstream.kafka.backend.ClientKind;
-import io.tierstream.kafka.backend.KafkaErrors;
-import io.tierstream.kafka.backend.LeaderEpochs;
-import io.tierstream.kafka.backend.SharedQuery;
+import io.tierstream.kafka.context.AuthorizedOperations;
+import io.tierstream.kafka.context.Brokers;
+import io.tierstream.kafka.context.ClientKind;
+import io.tierstream.kafka.context.KafkaErrors;
+import io.tierstream.kafka.context.LeaderEpochs;
+import io.tierstream.kafka.context.SharedQuery;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
@@ -40,7 +40,7 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Serves Metadata, DescribeCluster and FindCoordinator.  */
-public record MetadataRequests(Backend backend) {
+public record MetadataRequests(TokenContext context) {
     private static final int MAX_TOPIC_COUNT = 10_000;
     private static final short FIRST_VERSION_WITH_RELIABLE_EPOCHS = 9;
     private static final short FIRST_VERSION_WITH_ID_LOOKUPS = 12;
@@ -48,7 +48,7 @@ public record MetadataRequests(Backend backend) {
     /** The optional fields of a response. Requests for all topics share a response only if these are equal. */
     public record Fields(boolean epochs, boolean clusterOperations, boolean topicOperations) {}
 
-    private record Listings(Map<Fields, SharedQuery<MetadataResponseData>> queries) implements Backend.Component {}
+    private record Listings(Map<Fields, SharedQuery<MetadataResponseData>> queries) implements TokenContext.Component {}
 
     public CompletableFuture<MetadataResponseData> describeCluster(
             MetadataRequestData request, short version, ClientKind clientKind) {
@@ -64,13 +64,13 @@ public record MetadataRequests(Backend backend) {
         boolean withEpochs = clientKind == ClientKind.JAVA && version >= FIRST_VERSION_WITH_RELIABLE_EPOCHS;
         boolean allTopics =
                 request.topics() == null || (version == 0 && request.topics().isEmpty());
-        Supplier<CompletableFuture<MetadataResponseData>> query = () -> backend.getPeerProbe()
+        Supplier<CompletableFuture<MetadataResponseData>> query = () -> context.getPeerProbe()
                 .selectBrokers()
                 .thenCompose(brokers -> describeTopics(request, allTopics, brokers, withEpochs));
         var fields = new Fields(
                 withEpochs, request.includeClusterAuthorizedOperations(), request.includeTopicAuthorizedOperations());
         return allTopics
-                ? backend.getComponent(Listings.class, _ -> new Listings(new HashMap<>()))
+                ? context.getComponent(Listings.class, _ -> new Listings(new HashMap<>()))
                         .queries()
                         .computeIfAbsent(fields, _ -> new SharedQuery<>())
                         .fetchResult(query)
@@ -80,7 +80,7 @@ public record MetadataRequests(Backend backend) {
     private CompletableFuture<MetadataResponseData> describeTopics(
             MetadataRequestData request, boolean allTopics, Brokers brokers, boolean withEpochs) {
         CompletableFuture<List<MetadataResponseTopic>> topics = allTopics
-                ? new AdminOperations(backend.getCluster())
+                ? new AdminOperations(context.getCluster())
                         .listStreams()
                         .thenCompose(streams -> Futures.collectResults(streams.stream()
                                 .flatMap(TopicIds::listTopics)
@@ -100,13 +100,13 @@ public record MetadataRequests(Backend backend) {
                                     .setPort(node.kafkaPort())
                                     .setRack(node.zone())));
             if (request.includeClusterAuthorizedOperations()) {
-                response.setClusterAuthorizedOperations(AuthorizedOperations.encodeForCluster(backend.getTokenInfo()));
+                response.setClusterAuthorizedOperations(AuthorizedOperations.encodeForCluster(context.getTokenInfo()));
             }
             if (request.includeTopicAuthorizedOperations()) {
                 results.stream()
                         .filter(topic -> topic.name() != null)
                         .forEach(topic -> topic.setTopicAuthorizedOperations(
-                                AuthorizedOperations.encodeForTopic(backend.getTokenInfo(), topic.name())));
+                                AuthorizedOperations.encodeForTopic(context.getTokenInfo(), topic.name())));
             }
             response.topics().addAll(results);
             return response;
@@ -122,7 +122,7 @@ public record MetadataRequests(Backend backend) {
                 .distinct()
                 .toList();
         if (!ids.isEmpty()) {
-            return TopicIds.listStreams(backend)
+            return TopicIds.listStreams(context)
                     .thenCompose(streams -> Futures.collectResults(ids.stream()
                             .map(id -> describeTopicWithId(id, streams.get(id), brokers, withEpochs))
                             .toList()));
@@ -155,7 +155,7 @@ public record MetadataRequests(Backend backend) {
     }
 
     public CompletableFuture<DescribeClusterResponseData> describeBrokers(DescribeClusterRequestData request) {
-        return backend.getPeerProbe().selectBrokers().thenApply(brokers -> {
+        return context.getPeerProbe().selectBrokers().thenApply(brokers -> {
             checkJoined(brokers);
             var response = new DescribeClusterResponseData()
                     .setClusterId(brokers.view().clusterId())
@@ -169,7 +169,7 @@ public record MetadataRequests(Backend backend) {
                                     .setRack(node.zone())));
             return request.includeClusterAuthorizedOperations()
                     ? response.setClusterAuthorizedOperations(
-                            AuthorizedOperations.encodeForCluster(backend.getTokenInfo()))
+                            AuthorizedOperations.encodeForCluster(context.getTokenInfo()))
                     : response;
         });
     }
@@ -182,7 +182,7 @@ public record MetadataRequests(Backend backend) {
 
     public CompletableFuture<FindCoordinatorResponseData> findCoordinator(
             FindCoordinatorRequestData request, ClientKind clientKind) {
-        return backend.getPeerProbe()
+        return context.getPeerProbe()
                 .selectBrokers()
                 .thenApply(brokers -> describeCoordinator(request, clientKind, brokers));
     }
@@ -212,10 +212,10 @@ public record MetadataRequests(Backend backend) {
     private CompletableFuture<MetadataResponseTopic> createIfMissing(
             MetadataResponseTopic topic, Brokers brokers, boolean withEpochs) {
         if (topic.errorCode() != Errors.UNKNOWN_TOPIC_OR_PARTITION.code()
-                || backend.getConfig().automaticPartitionCount() == 0) {
+                || context.getConfig().automaticPartitionCount() == 0) {
             return completedFuture(topic);
         }
-        return new TopicRequests(backend)
+        return new TopicRequests(context)
                 .createTopic(new CreatableTopic().setName(topic.name()).setNumPartitions(-1), false, ChangeGuard.NONE)
                 .handle((_, _) -> topic.name())
                 .thenCompose(name -> describeTopic(name, brokers, withEpochs));
@@ -230,7 +230,7 @@ public record MetadataRequests(Backend backend) {
 
     /** Prefers the controller's answer, but does not leave a client without leaders while the controller has none. */
     private CompletableFuture<MetadataResponseTopic> describeTopic(String name, Brokers brokers, boolean withEpochs) {
-        return backend.getLayouts().getRecentLayout(name).handle((layout, error) -> {
+        return context.getLayouts().getRecentLayout(name).handle((layout, error) -> {
             if (error == null) {
                 // Without an epoch, a client would not validate its position, so a cached layout has one too.
                 return describePartitions(layout.stream(), layout.segments(), brokers, withEpochs);

@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.Futures;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.KafkaErrors;
+import io.tierstream.kafka.context.KafkaErrors;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.kafka.fetch.OffsetQueries;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.Topic;
@@ -23,13 +23,13 @@ import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTo
 import org.apache.kafka.common.protocol.Errors;
 
 /** Serves DeleteRecords, with one change of the stream for each topic. */
-public record RecordDeletions(Backend backend) {
+public record RecordDeletions(TokenContext context) {
     private static final long UNKNOWN_START_OFFSET = -1;
 
     public CompletableFuture<DeleteRecordsResponseData> deleteRecords(
             DeleteRecordsRequestData request, ChangeGuard guard) {
-        var admin = new AdminOperations(backend.getCluster(), guard);
-        var queries = new OffsetQueries(backend);
+        var admin = new AdminOperations(context.getCluster(), guard);
+        var queries = new OffsetQueries(context);
         return Futures.collectResults(request.topics().stream()
                         .map(topic -> deleteFromTopic(topic, admin, queries))
                         .toList())

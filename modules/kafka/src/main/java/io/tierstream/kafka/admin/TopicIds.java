@@ -1,7 +1,7 @@
 package io.tierstream.kafka.admin;
 
 import io.tierstream.client.admin.AdminOperations;
-import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.StreamInfo;
 import java.util.Map;
@@ -27,9 +27,9 @@ final class TopicIds {
                 Stream.of(stream), stream.getTopic().prefixTopics().stream().map(stream::asPrefixTopic));
     }
 
-    /** Returns the topics that the backend's token may list. */
-    static CompletableFuture<Map<Uuid, StreamInfo>> listStreams(Backend backend) {
-        return new AdminOperations(backend.getCluster())
+    /** Returns the topics that the context's token may list. */
+    static CompletableFuture<Map<Uuid, StreamInfo>> listStreams(TokenContext context) {
+        return new AdminOperations(context.getCluster())
                 .listStreams()
                 .thenApply(streams -> streams.stream()
                         .flatMap(TopicIds::listTopics)

@@ -7,8 +7,8 @@ import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.KafkaErrors;
+import io.tierstream.kafka.context.KafkaErrors;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Partitions;
@@ -45,7 +45,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 
 /** Serves CreateTopics, DeleteTopics and CreatePartitions. A topic that a Kafka client creates is a partitioned stream. */
-public record TopicRequests(Backend backend) {
+public record TopicRequests(TokenContext context) {
     public CompletableFuture<CreateTopicsResponseData> createTopics(
             CreateTopicsRequestData request, ChangeGuard guard) {
         var response = new CreateTopicsResponseData();
@@ -74,7 +74,7 @@ public record TopicRequests(Backend backend) {
 
     public CompletableFuture<DeleteTopicsResponseData> deleteTopics(
             DeleteTopicsRequestData request, ChangeGuard guard) {
-        var admin = new AdminOperations(backend.getCluster(), new TopicChangeGuard(guard));
+        var admin = new AdminOperations(context.getCluster(), new TopicChangeGuard(guard));
         List<DeleteTopicState> topics = Stream.concat(
                         request.topicNames().stream().map(name -> new DeleteTopicState().setName(name)),
                         request.topics().stream())
@@ -82,7 +82,7 @@ public record TopicRequests(Backend backend) {
                 .toList();
         CompletableFuture<Map<Uuid, StreamInfo>> streams = topics.stream().allMatch(topic -> topic.name() != null)
                 ? completedFuture(Map.of())
-                : TopicIds.listStreams(backend);
+                : TopicIds.listStreams(context);
         return Futures.collectResults(topics.stream()
                         .map(topic -> deleteTopic(topic, streams, admin))
                         .toList())
@@ -92,7 +92,7 @@ public record TopicRequests(Backend backend) {
 
     public CompletableFuture<CreatePartitionsResponseData> createPartitions(
             CreatePartitionsRequestData request, ChangeGuard guard) {
-        var admin = new AdminOperations(backend.getCluster(), new TopicChangeGuard(guard));
+        var admin = new AdminOperations(context.getCluster(), new TopicChangeGuard(guard));
         return Futures.collectResults(request.topics().stream()
                         .map(topic -> convertOutcome(admin.getLayout(topic.name())
                                         .thenCompose(layout -> {
@@ -144,17 +144,17 @@ public record TopicRequests(Backend backend) {
         try {
             Topic.validate(topic.name());
             settings = parseSettings(topic);
-            config = parseConfig(topic, Math.max(backend.getConfig().automaticPartitionCount(), 1));
+            config = parseConfig(topic, Math.max(context.getConfig().automaticPartitionCount(), 1));
         } catch (ApiException exception) {
             return failedFuture(exception);
         }
         var options = new TopicOptions(List.of(), 0, settings.selectStored());
         if (!validateOnly) {
-            return new AdminOperations(backend.getCluster(), guard)
+            return new AdminOperations(context.getCluster(), guard)
                     .createStream(topic.name(), config, List.of(), options)
                     .thenApply(Layout::stream);
         }
-        return backend.getCluster().fetchCurrentLayout(topic.name(), false).handle((_, error) -> {
+        return context.getCluster().fetchCurrentLayout(topic.name(), false).handle((_, error) -> {
             if (error == null) {
                 throw Errors.TOPIC_ALREADY_EXISTS.exception("topic='%s' already exists".formatted(topic.name()));
             } else if (!Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)) {
@@ -182,7 +182,7 @@ public record TopicRequests(Backend backend) {
         } else {
             deletion = failedFuture(Errors.INVALID_REQUEST.exception("pass either the name of a topic or its id"));
         }
-        return convertOutcome(deletion.thenRun(() -> backend.getLayouts().removeLayout(result.name())))
+        return convertOutcome(deletion.thenRun(() -> context.getLayouts().removeLayout(result.name())))
                 .thenApply(error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }
 

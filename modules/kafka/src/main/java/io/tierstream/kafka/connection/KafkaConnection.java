@@ -18,12 +18,12 @@ import io.tierstream.kafka.admin.ConfigRequests;
 import io.tierstream.kafka.admin.MetadataRequests;
 import io.tierstream.kafka.admin.RecordDeletions;
 import io.tierstream.kafka.admin.TopicRequests;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.ClientKind;
-import io.tierstream.kafka.backend.HeapLimit;
-import io.tierstream.kafka.backend.KafkaLoop;
-import io.tierstream.kafka.backend.LeaderEpochs;
-import io.tierstream.kafka.backend.ListenerHeap;
+import io.tierstream.kafka.context.ClientKind;
+import io.tierstream.kafka.context.HeapLimit;
+import io.tierstream.kafka.context.KafkaLoop;
+import io.tierstream.kafka.context.LeaderEpochs;
+import io.tierstream.kafka.context.ListenerHeap;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.kafka.fetch.FetchSession;
 import io.tierstream.kafka.fetch.FetchedBatch;
 import io.tierstream.kafka.fetch.OffsetQueries;
@@ -207,7 +207,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
             loop.getEventLoop().schedule(AUTHENTICATION_TIMEOUT_NANOS, () -> {
                 if (sasl.getSession() == null) {
-                    closeChannel("it did not authenticate in time");
+                    closeChannel("it did not authenticate within timeoutSeconds="
+                            + TimeUnit.NANOSECONDS.toSeconds(AUTHENTICATION_TIMEOUT_NANOS));
                 }
             });
         }
@@ -241,7 +242,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
             fetchSession.close();
         }
         if (frameBytes > 0 || hasDeferredFrames()) {
-            loop.getEventLoop().schedule(Backend.REQUEST_TIMEOUT.toNanos(), this::reserveFrameMemory);
+            loop.getEventLoop().schedule(TokenContext.REQUEST_TIMEOUT.toNanos(), this::reserveFrameMemory);
         }
         queueAdvance();
     }
@@ -250,7 +251,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private void reserveFrameMemory() {
         if (frames.isEmpty() && hasDeferredFrames()) {
             // So far, reservedDeferredBytes covers the connection.
-            loop.getEventLoop().schedule(Backend.REQUEST_TIMEOUT.toNanos(), this::reserveFrameMemory);
+            loop.getEventLoop().schedule(TokenContext.REQUEST_TIMEOUT.toNanos(), this::reserveFrameMemory);
             return;
         }
         if (frameBytes == 0) {
@@ -419,7 +420,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         boolean inUse = !exchanges.isEmpty() || (fetchSession != null && channel.isActive());
         EdgeSession session = sasl.getSession();
         if (inUse && retainedConnections == null && session != null) {
-            retainedConnections = loop.getBackend(session).getConnections();
+            retainedConnections = loop.getTokenContext(session).getConnections();
             retainedConnections.addUser();
         } else if (!inUse && retainedConnections != null) {
             retainedConnections.removeUser();
@@ -542,24 +543,26 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
             case SaslAuthenticateRequestData data -> completedFuture(sasl.authenticate(data));
             case ProduceRequestData data -> applyProduceTimeout(data, startProduce(data, frame));
             case FetchRequestData data -> getFetchSession().fetchRecords(data);
-            case ListOffsetsRequestData data -> new OffsetQueries(getBackend()).listOffsets(data, clientKind);
-            case OffsetForLeaderEpochRequestData data -> LeaderEpochs.findEndOffsets(getBackend(), data);
+            case ListOffsetsRequestData data -> new OffsetQueries(getTokenContext()).listOffsets(data, clientKind);
+            case OffsetForLeaderEpochRequestData data -> LeaderEpochs.findEndOffsets(getTokenContext(), data);
             case InitProducerIdRequestData data ->
                 createProduceRequests(getSession()).initProducerId(data);
             case MetadataRequestData data ->
-                new MetadataRequests(getBackend()).describeCluster(data, header.apiVersion(), clientKind);
+                new MetadataRequests(getTokenContext()).describeCluster(data, header.apiVersion(), clientKind);
             case FindCoordinatorRequestData data ->
-                new MetadataRequests(getBackend()).findCoordinator(data, clientKind);
-            case CreateTopicsRequestData data -> new TopicRequests(getBackend()).createTopics(data, createGuard());
-            case DeleteTopicsRequestData data -> new TopicRequests(getBackend()).deleteTopics(data, createGuard());
+                new MetadataRequests(getTokenContext()).findCoordinator(data, clientKind);
+            case CreateTopicsRequestData data -> new TopicRequests(getTokenContext()).createTopics(data, createGuard());
+            case DeleteTopicsRequestData data -> new TopicRequests(getTokenContext()).deleteTopics(data, createGuard());
             case CreatePartitionsRequestData data ->
-                new TopicRequests(getBackend()).createPartitions(data, createGuard());
-            case DeleteRecordsRequestData data -> new RecordDeletions(getBackend()).deleteRecords(data, createGuard());
-            case DescribeClusterRequestData data -> new MetadataRequests(getBackend()).describeBrokers(data);
-            case DescribeConfigsRequestData data -> new ConfigRequests(getBackend()).describeConfigs(data);
-            case AlterConfigsRequestData data -> new ConfigRequests(getBackend()).alterConfigs(data, createGuard());
+                new TopicRequests(getTokenContext()).createPartitions(data, createGuard());
+            case DeleteRecordsRequestData data ->
+                new RecordDeletions(getTokenContext()).deleteRecords(data, createGuard());
+            case DescribeClusterRequestData data -> new MetadataRequests(getTokenContext()).describeBrokers(data);
+            case DescribeConfigsRequestData data -> new ConfigRequests(getTokenContext()).describeConfigs(data);
+            case AlterConfigsRequestData data ->
+                new ConfigRequests(getTokenContext()).alterConfigs(data, createGuard());
             case IncrementalAlterConfigsRequestData data ->
-                new ConfigRequests(getBackend()).alterConfigsIncrementally(data, createGuard());
+                new ConfigRequests(getTokenContext()).alterConfigsIncrementally(data, createGuard());
             default ->
                 groups.submitRequest(
                         getSession(),
@@ -573,12 +576,12 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     /**
      * A producer that gets no response within its timeout repeats the stored batches too. So if that timeout is short, the waiting
-     * batches of the connection fail earlier than after {@link Backend#REQUEST_TIMEOUT}.
+     * batches of the connection fail earlier than after {@link TokenContext#REQUEST_TIMEOUT}.
      */
     private CompletableFuture<@Nullable ApiMessage> applyProduceTimeout(
             ProduceRequestData request, CompletableFuture<@Nullable ApiMessage> response) {
         long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(request.timeoutMs()) * 2 / 3;
-        if (request.acks() != 0 && timeoutNanos > 0 && timeoutNanos < Backend.REQUEST_TIMEOUT.toNanos()) {
+        if (request.acks() != 0 && timeoutNanos > 0 && timeoutNanos < TokenContext.REQUEST_TIMEOUT.toNanos()) {
             Timer timer = loop.getEventLoop().schedule(timeoutNanos, () -> {
                 draining = true;
                 pipeline.expire();
@@ -639,7 +642,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     }
 
     private ProduceRequests createProduceRequests(EdgeSession session) {
-        return new ProduceRequests(loop.getBackend(session), pipeline, () -> draining = true);
+        return new ProduceRequests(loop.getTokenContext(session), pipeline, () -> draining = true);
     }
 
     private void releaseFrame(ByteBuf frame) {
@@ -671,14 +674,14 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         return session == null || session.isRevoked() || sasl.hasFailed() ? null : session;
     }
 
-    private Backend getBackend() {
-        return loop.getBackend(getSession());
+    private TokenContext getTokenContext() {
+        return loop.getTokenContext(getSession());
     }
 
     private FetchSession getFetchSession() {
-        Backend backend = getBackend();
+        TokenContext context = getTokenContext();
         if (fetchSession == null) {
-            fetchSession = new FetchSession(backend);
+            fetchSession = new FetchSession(context);
         }
         return fetchSession;
     }

@@ -1,6 +1,6 @@
 package io.tierstream.kafka.connection;
 
-import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.context.ClientKind;
 import java.util.EnumMap;
 import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.client.partition.PartitionClient.Link;
-import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.FutureEventTimes;
 import io.tierstream.protocol.model.PartitionState;
@@ -19,7 +19,7 @@ import java.util.function.ToLongFunction;
 
 /** A partition of a partitioned stream: a chain of segments, each with the offset of its first event. */
 final class ChainLog implements PartitionLog {
-    private final Backend backend;
+    private final TokenContext context;
     private final Layout layout;
     private final int partition;
     private final SearchQueue searches;
@@ -27,12 +27,12 @@ final class ChainLog implements PartitionLog {
 
     /** {@code startSupplier} returns the current layout at the stream's start. */
     ChainLog(
-            Backend backend,
+            TokenContext context,
             Layout layout,
             int partition,
             SearchQueue searches,
             Supplier<CompletableFuture<Layout>> startSupplier) {
-        this.backend = backend;
+        this.context = context;
         this.layout = layout;
         this.partition = partition;
         this.searches = searches;
@@ -86,19 +86,19 @@ final class ChainLog implements PartitionLog {
                     .thenApply(found -> found.map(link -> new Location(
                             last.getEndOffset(),
                             (feed, listener) -> new ChainReader(
-                                    backend.getPartitions(), layout.stream(), link, offset, feed, listener))));
+                                    context.getPartitions(), layout.stream(), link, offset, feed, listener))));
         });
     }
 
     private CompletableFuture<Link> findLastLink() {
-        return backend.getPartitions().findLastLink(layout, partition);
+        return context.getPartitions().findLastLink(layout, partition);
     }
 
     /** Returns the first offset from the append time that {@code getTime} selects. Reads no record if the first segment follows that time. */
     private CompletableFuture<Long> findFirstOffset(Link last, ToLongFunction<Layout> getTime) {
         return startSupplier
                 .get()
-                .thenCompose(start -> backend.getPartitions()
+                .thenCompose(start -> context.getPartitions()
                         .findLink(start.stream(), start.segments().get(partition), -1)
                         .thenCompose(first -> first.tail().endOffset() > 0
                                         && first.tail().usage().firstAppendTimeMicros() >= getTime.applyAsLong(start)
@@ -117,9 +117,9 @@ final class ChainLog implements PartitionLog {
         return searches.submitSearch(() -> startSupplier
                 .get()
                 .thenCompose(
-                        start -> StreamStarts.seekTime(backend.getCluster(), start, getFromTime.applyAsLong(start)))
+                        start -> StreamStarts.seekTime(context.getCluster(), start, getFromTime.applyAsLong(start)))
                 .thenCompose(start -> new TimestampSearch(
-                                backend,
+                                context,
                                 start.stream(),
                                 partition,
                                 options.withFromTime(toInstant(getFromTime.applyAsLong(start))),
@@ -129,10 +129,10 @@ final class ChainLog implements PartitionLog {
 
     private CompletableFuture<Optional<Link>> findSealedLink(long offset) {
         // A stale start leads to the same segment, so a consumer continues without a controller quorum.
-        return backend.getCluster().fetchLayout(layout.stream(), true).thenCompose(start -> {
+        return context.getCluster().fetchLayout(layout.stream(), true).thenCompose(start -> {
             SegmentInfo first = start.segments().get(partition);
             // Before the first segment, an offset has expired. Before a later one, a restore has skipped it.
-            return backend.getPartitions()
+            return context.getPartitions()
                     .findLink(start.stream(), first, offset)
                     .thenApply(found -> Optional.of(found)
                             .filter(link -> (offset >= link.getBaseOffset()

@@ -3,10 +3,10 @@ package io.tierstream.kafka.fetch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.reader.ReadMemory;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.CursorOwner;
-import io.tierstream.kafka.backend.KafkaLoop;
-import io.tierstream.kafka.backend.LeaderEpochs;
+import io.tierstream.kafka.context.CursorOwner;
+import io.tierstream.kafka.context.KafkaLoop;
+import io.tierstream.kafka.context.LeaderEpochs;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Timer;
 import java.util.ArrayList;
@@ -58,11 +58,11 @@ public final class FetchSession implements CursorOwner {
     private record PendingFetch(
             FetchRequestData request, List<Item> items, CompletableFuture<FetchResponseData> response, Timer timer) {}
 
-    public FetchSession(Backend backend) {
-        this.loop = backend.getLoop();
+    public FetchSession(TokenContext context) {
+        this.loop = context.getLoop();
         this.eventLoop = loop.getEventLoop();
         this.memory = loop.openReadShare();
-        this.reader = new PartitionReader(backend, memory, this::countQueuedBytes, this::queueCheck);
+        this.reader = new PartitionReader(context, memory, this::countQueuedBytes, this::queueCheck);
     }
 
     public CompletableFuture<FetchResponseData> fetchRecords(FetchRequestData request) {

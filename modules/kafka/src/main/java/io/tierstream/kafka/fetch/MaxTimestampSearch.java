@@ -1,6 +1,6 @@
 package io.tierstream.kafka.fetch;
 
-import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.kafka.fetch.PartitionLog.Match;
 import java.util.Objects;
 import java.util.Optional;
@@ -15,24 +15,24 @@ final class MaxTimestampSearch {
     private static final int LAST_RECORD_COUNT = 1_000;
     private static final int MAX_SCANNED_RECORD_COUNT = 100_000;
 
-    private final Backend backend;
+    private final TokenContext context;
     private final SearchQueue searches;
     private final PartitionLog log;
     private final long endOffset;
     private @Nullable Match greatest;
 
-    private MaxTimestampSearch(Backend backend, SearchQueue searches, PartitionLog log, long endOffset) {
-        this.backend = backend;
+    private MaxTimestampSearch(TokenContext context, SearchQueue searches, PartitionLog log, long endOffset) {
+        this.context = context;
         this.searches = searches;
         this.log = log;
         this.endOffset = endOffset;
     }
 
-    static CompletableFuture<Optional<Match>> findRecord(Backend backend, SearchQueue searches, PartitionLog log) {
+    static CompletableFuture<Optional<Match>> findRecord(TokenContext context, SearchQueue searches, PartitionLog log) {
         return log.findStartOffset()
                 .thenCompose(startOffset -> log.findEndOffset()
                         .thenCompose(endOffset ->
-                                new MaxTimestampSearch(backend, searches, log, endOffset).runSearch(startOffset)));
+                                new MaxTimestampSearch(context, searches, log, endOffset).runSearch(startOffset)));
     }
 
     private CompletableFuture<Optional<Match>> runSearch(long startOffset) {
@@ -60,7 +60,7 @@ final class MaxTimestampSearch {
 
     private CompletableFuture<Void> scanRecords(long startOffset) {
         long scanEndOffset = Math.min(startOffset + MAX_SCANNED_RECORD_COUNT, endOffset);
-        return RecordScan.scanRecords(backend, searches, log, startOffset, scanEndOffset, (offset, event) -> {
+        return RecordScan.scanRecords(context, searches, log, startOffset, scanEndOffset, (offset, event) -> {
             long timestamp = FetchedBatch.getTimestamp(event);
             if (greatest == null || timestamp > greatest.timestamp()) {
                 greatest = new Match(offset, timestamp);

@@ -2,11 +2,11 @@ package io.tierstream.kafka.fetch;
 
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.StreamStarts;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.ClientKind;
-import io.tierstream.kafka.backend.KafkaErrors;
-import io.tierstream.kafka.backend.LeaderEpochs;
-import io.tierstream.kafka.backend.TopicPartitions;
+import io.tierstream.kafka.context.ClientKind;
+import io.tierstream.kafka.context.KafkaErrors;
+import io.tierstream.kafka.context.LeaderEpochs;
+import io.tierstream.kafka.context.TokenContext;
+import io.tierstream.kafka.context.TopicPartitions;
 import io.tierstream.kafka.fetch.PartitionLog.Location;
 import io.tierstream.kafka.fetch.PartitionLog.Match;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
@@ -45,7 +45,7 @@ public final class OffsetQueries {
     /** How long the offsets of one topic wait for those of the others. */
     private static final long MAX_TOPIC_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final Backend backend;
+    private final TokenContext context;
     private final SearchQueue searches;
     private final Map<Long, CompletableFuture<Layout>> startsByStreamId = new HashMap<>();
 
@@ -55,9 +55,9 @@ public final class OffsetQueries {
     /** {@code layout} is that with which the offset was found. */
     record FoundOffset(Layout layout, Location location) {}
 
-    public OffsetQueries(Backend backend) {
-        this.backend = backend;
-        this.searches = new SearchQueue(backend.getCluster().getLoop());
+    public OffsetQueries(TokenContext context) {
+        this.context = context;
+        this.searches = new SearchQueue(context.getCluster().getLoop());
     }
 
     /**
@@ -68,7 +68,7 @@ public final class OffsetQueries {
     CompletableFuture<FoundOffset> locateOffset(
             TopicPartition partition, long offset, int leaderEpoch, boolean checkStart) {
         return runQuery(
-                backend.getLayouts().getRecentLayout(partition.topic()),
+                context.getLayouts().getRecentLayout(partition.topic()),
                 layout -> openLog(layout, partition.partition())
                         .locateOffset(offset, checkStart)
                         .thenApply(found -> {
@@ -93,7 +93,7 @@ public final class OffsetQueries {
         CompletableFuture<Void> answerable = CompletableFuture.allOf(futures);
         if (clientKind == ClientKind.JAVA && results.size() > 1) {
             var _ = CompletableFuture.anyOf(futures)
-                    .thenRun(() -> backend.getCluster()
+                    .thenRun(() -> context.getCluster()
                             .getLoop()
                             .schedule(MAX_TOPIC_WAIT_NANOS, () -> answerable.complete(null)));
         }
@@ -106,7 +106,7 @@ public final class OffsetQueries {
     }
 
     private CompletableFuture<ListOffsetsTopicResponse> listTopicOffsets(ListOffsetsTopic topic) {
-        CompletableFuture<Layout> layout = backend.getLayouts().getRecentLayout(topic.name());
+        CompletableFuture<Layout> layout = context.getLayouts().getRecentLayout(topic.name());
         List<CompletableFuture<ListOffsetsPartitionResponse>> results = new ArrayList<>();
         for (ListOffsetsPartition partition : topic.partitions()) {
             var result = new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
@@ -119,7 +119,7 @@ public final class OffsetQueries {
                                     : result.setErrorCode(KafkaErrors.convertTopicError(error)
                                             .error()
                                             .code()),
-                            backend.getCluster().getLoop()));
+                            context.getCluster().getLoop()));
         }
         return Futures.collectResults(results)
                 .thenApply(partitions ->
@@ -146,7 +146,7 @@ public final class OffsetQueries {
                         "offset=%d is outside the range [0, %d]".formatted(offset, endOffset));
             }
             var appendTimeMicros = new AtomicLong();
-            return RecordScan.scanRecords(backend, searches, log, startOffset - 1, startOffset, (_, event) -> {
+            return RecordScan.scanRecords(context, searches, log, startOffset - 1, startOffset, (_, event) -> {
                         appendTimeMicros.set(event.appendTimeMicros());
                         return false;
                     })
@@ -166,12 +166,12 @@ public final class OffsetQueries {
                             }
                             long streamId = layout.stream().streamId();
                             return confirmedLayoutsByTopic
-                                    .computeIfAbsent(layout.stream().name(), _ -> backend.confirmLayout(layout))
+                                    .computeIfAbsent(layout.stream().name(), _ -> context.confirmLayout(layout))
                                     .thenCompose(confirmed -> confirmed.stream().streamId() == streamId
                                             ? CompletableFuture.failedFuture(error)
                                             : query.apply(confirmed));
                         },
-                        backend.getCluster().getLoop()));
+                        context.getCluster().getLoop()));
     }
 
     private static boolean isPossibleDeletion(Throwable cause) {
@@ -183,22 +183,22 @@ public final class OffsetQueries {
     private PartitionLog openLog(Layout layout, int partition) {
         TopicPartitions.checkReadable(layout.stream(), partition);
         PartitionLog log = layout.stream().config().isPartitioned()
-                ? new ChainLog(backend, layout, partition, searches, () -> fetchStart(layout.stream()))
-                : new RangeLog(backend, layout, partition, searches);
+                ? new ChainLog(context, layout, partition, searches, () -> fetchStart(layout.stream()))
+                : new RangeLog(context, layout, partition, searches);
         long startOffset = layout.stream()
                 .getTopic()
                 .getStartOffset(partition
                         + layout.stream()
                                 .getTopic()
                                 .findPartition(layout.stream().getTopicKeys().start()));
-        return startOffset == 0 ? log : new TrimmedLog(backend, searches, log, startOffset);
+        return startOffset == 0 ? log : new TrimmedLog(context, searches, log, startOffset);
     }
 
     private CompletableFuture<Match> findOffset(PartitionLog log, long timestamp) {
         if (timestamp >= 0 || timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
             CompletableFuture<Optional<Match>> search = timestamp >= 0
                     ? log.findRecord(Math.min(timestamp, MAX_TIMESTAMP))
-                    : MaxTimestampSearch.findRecord(backend, searches, log);
+                    : MaxTimestampSearch.findRecord(context, searches, log);
             return search.thenApply(
                     match -> match.orElse(new Match(ListOffsetsResponse.UNKNOWN_OFFSET, RecordBatch.NO_TIMESTAMP)));
         }
@@ -212,7 +212,7 @@ public final class OffsetQueries {
     private CompletableFuture<Layout> fetchStart(StreamInfo stream) {
         return startsByStreamId.computeIfAbsent(
                 stream.streamId(),
-                _ -> backend.getCluster()
+                _ -> context.getCluster()
                         .fetchCurrentLayout(stream.name(), true)
                         .thenApply(start -> StreamStarts.checkSameStream(stream, start)));
     }

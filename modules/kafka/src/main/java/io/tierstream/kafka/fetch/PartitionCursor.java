@@ -2,7 +2,7 @@ package io.tierstream.kafka.fetch;
 
 import io.tierstream.client.Event;
 import io.tierstream.client.topic.EventLeases;
-import io.tierstream.kafka.backend.LeaderEpochs;
+import io.tierstream.kafka.context.LeaderEpochs;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

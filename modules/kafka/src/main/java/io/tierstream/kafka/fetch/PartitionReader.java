@@ -4,8 +4,8 @@ import io.tierstream.client.Event;
 import io.tierstream.client.topic.EventLeases;
 import io.tierstream.client.topic.PartitionListener;
 import io.tierstream.client.topic.SegmentFeed;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.KafkaErrors;
+import io.tierstream.kafka.context.KafkaErrors;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -31,7 +31,7 @@ final class PartitionReader {
     /** An estimate for a cursor without events, its subscription, and the requests that locate it. */
     static final long CURSOR_BYTES = 1 << 10;
 
-    private final Backend backend;
+    private final TokenContext context;
     private final EventLoop loop;
     private final SegmentFeed feed;
     private final Runnable changeListener;
@@ -46,12 +46,12 @@ final class PartitionReader {
      * @param memoryListener receives each change of the buffered bytes
      * @param changeListener runs when a cursor has received events or an error
      */
-    PartitionReader(Backend backend, Executor decoders, LongConsumer memoryListener, Runnable changeListener) {
-        this.backend = backend;
-        this.loop = backend.getCluster().getLoop();
+    PartitionReader(TokenContext context, Executor decoders, LongConsumer memoryListener, Runnable changeListener) {
+        this.context = context;
+        this.loop = context.getCluster().getLoop();
         this.feed = new SegmentFeed(
-                backend.getTopicCluster(),
-                index -> index == 0 ? decoders : backend.getLoop().openReadShare(),
+                context.getTopicCluster(),
+                index -> index == 0 ? decoders : context.getLoop().openReadShare(),
                 memoryListener);
         this.changeListener = changeListener;
     }
@@ -63,7 +63,7 @@ final class PartitionReader {
             dropCursor(partition);
             cursor = new PartitionCursor(offset);
             cursor.leaderEpoch = leaderEpoch;
-            backend.getLoop().getHeap().cursors().addBytes(CURSOR_BYTES);
+            context.getLoop().getHeap().cursors().addBytes(CURSOR_BYTES);
             cursors.put(partition, cursor);
             locateCursor(partition, cursor);
         }
@@ -79,7 +79,7 @@ final class PartitionReader {
     void dropCursor(TopicPartition partition) {
         PartitionCursor cursor = cursors.remove(partition);
         if (cursor != null) {
-            backend.getLoop().getHeap().cursors().addBytes(-CURSOR_BYTES);
+            context.getLoop().getHeap().cursors().addBytes(-CURSOR_BYTES);
             cursor.closeReader();
             cursor.discardEvents();
         }
@@ -113,7 +113,7 @@ final class PartitionReader {
     }
 
     private void locateCursor(TopicPartition partition, PartitionCursor cursor) {
-        new OffsetQueries(backend)
+        new OffsetQueries(context)
                 .locateOffset(partition, cursor.getNextOffset(), cursor.leaderEpoch, possiblyExpired.remove(partition))
                 .whenComplete((found, error) -> {
                     if (!cursor.equals(cursors.get(partition))) {

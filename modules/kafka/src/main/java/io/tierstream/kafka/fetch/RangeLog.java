@@ -8,7 +8,7 @@ import io.tierstream.client.topic.RangePartition;
 import io.tierstream.client.topic.RankCut;
 import io.tierstream.client.topic.SegmentFeed;
 import io.tierstream.client.topic.TimestampScan;
-import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.StreamInfo;
 import java.io.Reader;
@@ -21,15 +21,15 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** A partition of an ordered or hashed stream: a key range, whose offsets are the ranks of its events. */
 final class RangeLog implements PartitionLog {
-    private final Backend backend;
+    private final TokenContext context;
     private final RangeSearches shared;
     private final Layout layout;
     private final RangePartition partition;
     private final SearchQueue searches;
 
-    RangeLog(Backend backend, Layout layout, int partition, SearchQueue searches) {
-        this.backend = backend;
-        this.shared = RangeSearches.of(backend);
+    RangeLog(TokenContext context, Layout layout, int partition, SearchQueue searches) {
+        this.context = context;
+        this.shared = RangeSearches.of(context);
         this.layout = layout;
         this.partition = new RangePartition(shared.getClient(), layout, partition);
         this.searches = searches;
@@ -89,14 +89,14 @@ final class RangeLog implements PartitionLog {
         if (cut.offset() > offset) {
             listener.onProgress(cut.offset());
         }
-        return new MergeReader(backend, layout.stream(), partition.getIndex(), merger);
+        return new MergeReader(context, layout.stream(), partition.getIndex(), merger);
     }
 
-    private record MergeReader(Backend backend, StreamInfo stream, int index, PartitionMerger merger)
+    private record MergeReader(TokenContext context, StreamInfo stream, int index, PartitionMerger merger)
             implements Reader {
         @Override
         public CompletableFuture<Long> fetchEndOffset() {
-            return backend.getLayouts().getLayout(stream.name()).thenCompose(latest -> {
+            return context.getLayouts().getLayout(stream.name()).thenCompose(latest -> {
                 if (latest.stream().streamId() != stream.streamId()
                         || !latest.stream()
                                 .getTopic()
@@ -105,7 +105,7 @@ final class RangeLog implements PartitionLog {
                     throw Errors.NOT_LEADER_OR_FOLLOWER.exception(
                             "the partitions of topic='%s' have changed".formatted(stream.name()));
                 }
-                return new RangePartition(RangeSearches.of(backend).getClient(), latest, index).countEvents();
+                return new RangePartition(RangeSearches.of(context).getClient(), latest, index).countEvents();
             });
         }
 

@@ -2,7 +2,7 @@ package io.tierstream.kafka.fetch;
 
 import io.tierstream.client.topic.TimestampScan.Match;
 import io.tierstream.client.topic.TopicClient;
-import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
@@ -17,10 +17,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * A backend's client for {@link RangeLog}, and the searches that have outlasted their requests. They continue for a while, so that a
+ * A token context's client for {@link RangeLog}, and the searches that have outlasted their requests. They continue for a while, so that a
  * retry gets their result. Confined to its event loop.
  */
-final class RangeSearches implements Backend.Component {
+final class RangeSearches implements TokenContext.Component {
     private static final int MAX_UNCLAIMED_COUNT = 64;
     private static final long UNCLAIMED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -32,17 +32,17 @@ final class RangeSearches implements Backend.Component {
 
     private record Unclaimed(CompletableFuture<Match> result, Timer timer) {}
 
-    private RangeSearches(Backend backend) {
-        this.loop = backend.getCluster().getLoop();
+    private RangeSearches(TokenContext context) {
+        this.loop = context.getCluster().getLoop();
         this.client = new TopicClient(
-                backend.getTopicCluster(),
-                backend.getPartitions(),
-                backend.getLoop()::openReadShare,
-                backend.getLoop().getMergeBudget());
+                context.getTopicCluster(),
+                context.getPartitions(),
+                context.getLoop()::openReadShare,
+                context.getLoop().getMergeBudget());
     }
 
-    static RangeSearches of(Backend backend) {
-        return backend.getComponent(RangeSearches.class, RangeSearches::new);
+    static RangeSearches of(TokenContext context) {
+        return context.getComponent(RangeSearches.class, RangeSearches::new);
     }
 
     TopicClient getClient() {
@@ -73,7 +73,7 @@ final class RangeSearches implements Backend.Component {
             result.completeExceptionally(new TierstreamException(
                     ErrorCode.TIMEOUT,
                     "the search for timestamp=%d did not end within %s"
-                            .formatted(searchKey.minTimestamp(), Backend.REQUEST_TIMEOUT)));
+                            .formatted(searchKey.minTimestamp(), TokenContext.REQUEST_TIMEOUT)));
             keepSearch(key, search);
         });
         return result.whenComplete((_, _) -> timer.cancel());

@@ -4,7 +4,7 @@ import io.tierstream.client.Event;
 import io.tierstream.client.topic.EventLeases;
 import io.tierstream.client.topic.PartitionListener;
 import io.tierstream.client.topic.SegmentFeed;
-import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -32,7 +32,7 @@ final class RecordScan implements PartitionListener {
 
     /** Visits the records in [{@code startOffset}, {@code endOffset}), or none if the first has expired. */
     static CompletableFuture<Void> scanRecords(
-            Backend backend,
+            TokenContext context,
             SearchQueue searches,
             PartitionLog log,
             long startOffset,
@@ -45,19 +45,19 @@ final class RecordScan implements PartitionListener {
                 .thenCompose(found -> found.isEmpty()
                         ? CompletableFuture.allOf()
                         : searches.submitSearch(() -> new RecordScan(endOffset, visitor)
-                                .runScan(backend, found.get(), searches.getRemainingNanos())));
+                                .runScan(context, found.get(), searches.getRemainingNanos())));
     }
 
-    private CompletableFuture<Void> runScan(Backend backend, PartitionLog.Location location, long timeoutNanos) {
-        EventLoop loop = backend.getCluster().getLoop();
-        var feed = new SegmentFeed(backend.getCluster(), _ -> backend.getLoop().openReadShare(), _ -> {});
+    private CompletableFuture<Void> runScan(TokenContext context, PartitionLog.Location location, long timeoutNanos) {
+        EventLoop loop = context.getCluster().getLoop();
+        var feed = new SegmentFeed(context.getCluster(), _ -> context.getLoop().openReadShare(), _ -> {});
         PartitionLog.Reader reader = location.readerFactory().apply(feed, this);
         Timer timer = loop.schedule(
                 timeoutNanos,
                 () -> result.completeExceptionally(new TierstreamException(
                         ErrorCode.TIMEOUT,
                         "the records before offset=%d were not read within %s"
-                                .formatted(endOffset, Backend.REQUEST_TIMEOUT))));
+                                .formatted(endOffset, TokenContext.REQUEST_TIMEOUT))));
         return result.whenCompleteAsync(
                 (_, _) -> {
                     timer.cancel();

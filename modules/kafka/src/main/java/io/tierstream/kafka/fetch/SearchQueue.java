@@ -1,7 +1,7 @@
 package io.tierstream.kafka.fetch;
 
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.OperationQueue;
+import io.tierstream.kafka.context.OperationQueue;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -20,7 +20,7 @@ final class SearchQueue {
 
     SearchQueue(EventLoop loop) {
         this.loop = loop;
-        this.deadlineNanos = loop.getNanos() + Backend.REQUEST_TIMEOUT.toNanos();
+        this.deadlineNanos = loop.getNanos() + TokenContext.REQUEST_TIMEOUT.toNanos();
         this.searches = new OperationQueue(loop, Errors.NOT_LEADER_OR_FOLLOWER);
     }
 

@@ -10,7 +10,7 @@ import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.EventFilter;
 import io.tierstream.client.reader.SegmentReader;
 import io.tierstream.client.reader.StreamCut;
-import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.kafka.fetch.PartitionLog.Match;
 import io.tierstream.kafka.fetch.SearchPositions.Position;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
@@ -36,7 +36,7 @@ final class TimestampSearch implements SegmentReader.Listener {
     /** A search that has timed out is long, so it reads ahead. */
     private static final long RESUMED_BUFFER_BYTES = 32 << 20;
 
-    private final Backend backend;
+    private final TokenContext context;
     private final StreamInfo stream;
     private final SearchPositions.Key key;
     private final long minTimestamp;
@@ -46,15 +46,15 @@ final class TimestampSearch implements SegmentReader.Listener {
     private long baseOffset;
 
     /** {@code options} select the records that can match. */
-    TimestampSearch(Backend backend, StreamInfo stream, int partition, ReaderOptions options, long minTimestamp) {
-        this.backend = backend;
+    TimestampSearch(TokenContext context, StreamInfo stream, int partition, ReaderOptions options, long minTimestamp) {
+        this.context = context;
         this.stream = stream;
         this.key = new SearchPositions.Key(stream.streamId(), partition, minTimestamp);
         this.minTimestamp = minTimestamp;
-        this.position = SearchPositions.of(backend).removePosition(key);
+        this.position = SearchPositions.of(context).removePosition(key);
         this.reader = new SegmentReader(
-                backend.getCluster(),
-                backend.getLoop().openReadShare(),
+                context.getCluster(),
+                context.getLoop().openReadShare(),
                 new EventFilter(options, Routing.PARTITIONED),
                 position == null ? BUFFER_BYTES : RESUMED_BUFFER_BYTES,
                 this);
@@ -71,14 +71,14 @@ final class TimestampSearch implements SegmentReader.Listener {
                 && position.segment().segmentId() >= first.segmentId()
                 && position.segment().segmentId() <= last.segment().segmentId();
         startSegment(resumable ? requireNonNull(position) : new Position(first, 0));
-        Timer timer = backend.getCluster().getLoop().schedule(timeoutNanos, () -> {
+        Timer timer = context.getCluster().getLoop().schedule(timeoutNanos, () -> {
             if (!new Position(first, 0).equals(position)) {
-                SearchPositions.of(backend).savePosition(key, requireNonNull(position));
+                SearchPositions.of(context).savePosition(key, requireNonNull(position));
             }
             onFailure(new TierstreamException(
                     ErrorCode.TIMEOUT,
                     "the search for timestamp=%d did not end within %s"
-                            .formatted(minTimestamp, Backend.REQUEST_TIMEOUT)));
+                            .formatted(minTimestamp, TokenContext.REQUEST_TIMEOUT)));
         });
         return result.whenComplete((_, _) -> {
             timer.cancel();
@@ -115,8 +115,8 @@ final class TimestampSearch implements SegmentReader.Listener {
     private void startSegment(Position start) {
         position = start;
         Futures.handleOutcome(
-                backend.getCluster().getLoop(),
-                backend.getPartitions().findLink(stream, start.segment(), -1),
+                context.getCluster().getLoop(),
+                context.getPartitions().findLink(stream, start.segment(), -1),
                 link -> {
                     baseOffset = link.getBaseOffset();
                     reader.startSegment(start.segment(), start.offset());

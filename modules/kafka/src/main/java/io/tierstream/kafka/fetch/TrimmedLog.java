@@ -2,14 +2,15 @@ package io.tierstream.kafka.fetch;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.context.TokenContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A {@link PartitionLog} without the records before {@code startOffset}, which DeleteRecords has removed. */
-record TrimmedLog(Backend backend, SearchQueue searches, PartitionLog log, long startOffset) implements PartitionLog {
+record TrimmedLog(TokenContext context, SearchQueue searches, PartitionLog log, long startOffset)
+        implements PartitionLog {
     @Override
     public CompletableFuture<Long> findStartOffset() {
         return log.findStartOffset().thenApply(offset -> Math.max(offset, startOffset));
@@ -35,7 +36,7 @@ record TrimmedLog(Backend backend, SearchQueue searches, PartitionLog log, long 
 
     private CompletableFuture<Optional<Match>> scanForRecord(long timestamp, long endOffset) {
         List<Match> matches = new ArrayList<>(1);
-        return RecordScan.scanRecords(backend, searches, log, startOffset, endOffset, (offset, event) -> {
+        return RecordScan.scanRecords(context, searches, log, startOffset, endOffset, (offset, event) -> {
                     if (FetchedBatch.getTimestamp(event) >= timestamp) {
                         matches.add(new Match(offset, FetchedBatch.getTimestamp(event)));
                     }

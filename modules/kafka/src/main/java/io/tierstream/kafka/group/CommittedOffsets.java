@@ -8,12 +8,12 @@ import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.kafka.CommittedOffset;
 import io.tierstream.client.kafka.GroupTables;
 import io.tierstream.client.kafka.TableCodec;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.ClientKind;
-import io.tierstream.kafka.backend.HeapReservation;
-import io.tierstream.kafka.backend.KafkaErrors;
-import io.tierstream.kafka.backend.LeaderEpochs;
-import io.tierstream.kafka.backend.TopicPartitions;
+import io.tierstream.kafka.context.ClientKind;
+import io.tierstream.kafka.context.HeapReservation;
+import io.tierstream.kafka.context.KafkaErrors;
+import io.tierstream.kafka.context.LeaderEpochs;
+import io.tierstream.kafka.context.TokenContext;
+import io.tierstream.kafka.context.TopicPartitions;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.TableMessage.Table;
 import io.tierstream.protocol.message.TableMessage.TableEntry;
@@ -56,7 +56,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 
 /** Serves OffsetCommit, OffsetFetch and OffsetDelete. A commit is acknowledged once the journal has committed it. */
-public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
+public record CommittedOffsets(TokenContext context, GroupCoordinator coordinator) {
     private static final int MAX_METADATA_LENGTH = 4096;
 
     /** An estimate for a partition's entries in a set and in the response. */
@@ -71,7 +71,7 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                 .thenCompose(implied -> coordinator.useGroup(request.groupId(), group -> {
                     guard.checkLookup();
                     group.membership.checkCommit(request);
-                    group.removeObsoleteOffsets(backend, this::findKeysOfDeletedTopics);
+                    group.removeObsoleteOffsets(context, this::findKeysOfDeletedTopics);
                     var response = new OffsetCommitResponseData();
                     List<TableEntry> entries = new ArrayList<>();
                     for (OffsetCommitRequestTopic topic : request.topics()) {
@@ -100,7 +100,7 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                             .forEach(entries::add);
                     return entries.isEmpty()
                             ? completedFuture(response)
-                            : group.storeOffsets(backend, entries).thenApply(_ -> response);
+                            : group.storeOffsets(context, entries).thenApply(_ -> response);
                 }));
     }
 
@@ -118,8 +118,8 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                                         .allMatch(partition ->
                                                 group.hasOffset(GroupTables.formatKey(stream.name(), partition))))
                         ? completedFuture(List.of())
-                        : backend.getLoop()
-                                .submitTableRead(() -> coordinator.fetchTable(backend, groupId))
+                        : context.getLoop()
+                                .submitTableRead(() -> coordinator.fetchTable(context, groupId))
                                 .thenApply(table ->
                                         findImpliedOffsets(GroupTables.decodeOffsets(table.entries()), renumbered)));
     }
@@ -135,7 +135,7 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
         return layouts.values().stream()
                 .filter(layout -> !layout.isCompletedExceptionally())
                 .map(layout -> layout.join().stream())
-                .filter(stream -> backend.mayRead(stream.name()))
+                .filter(stream -> context.mayRead(stream.name()))
                 .toList();
     }
 
@@ -170,7 +170,7 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                             }
                         });
                     });
-                    return group.removeOffsets(backend, keys).thenApply(_ -> response);
+                    return group.removeOffsets(context, keys).thenApply(_ -> response);
                 }));
     }
 
@@ -178,7 +178,7 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
         try {
             StreamInfo stream = layout.join().stream();
             TopicPartitions.checkWritable(stream, partition);
-            if (!backend.mayRead(stream.name())) {
+            if (!context.mayRead(stream.name())) {
                 return Errors.TOPIC_AUTHORIZATION_FAILED;
             }
             return isSubscribed.test(stream.name()) ? Errors.GROUP_SUBSCRIBED_TO_TOPIC : Errors.NONE;
@@ -194,13 +194,13 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
     public CompletableFuture<OffsetFetchResponseData> fetchOffsets(
             OffsetFetchRequestData request, ClientKind clientKind) {
         return HeapReservation.buildResponse(
-                backend.getLoop(), reservation -> fetchOffsets(request, clientKind, reservation));
+                context.getLoop(), reservation -> fetchOffsets(request, clientKind, reservation));
     }
 
     private CompletableFuture<OffsetFetchResponseData> fetchOffsets(
             OffsetFetchRequestData request, ClientKind clientKind, HeapReservation reservation) {
-        return backend.getLoop()
-                .submitTableRead(() -> coordinator.fetchTable(backend, request.groupId()))
+        return context.getLoop()
+                .submitTableRead(() -> coordinator.fetchTable(context, request.groupId()))
                 .thenCompose(table -> {
                     Map<String, Set<Integer>> requestedPartitions = collectPartitions(request, reservation);
                     List<CommittedOffset> stored = GroupTables.decodeOffsets(table.entries()).stream()
@@ -266,7 +266,7 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
 
     /** Offsets of an earlier generation are kept, since a restore may not have created their topics yet. */
     private CompletableFuture<List<String>> findKeysOfDeletedTopics(Table table) {
-        long generation = Generations.getGeneration(backend.getCluster()
+        long generation = Generations.getGeneration(context.getCluster()
                 .getViewTracker()
                 .getView()
                 .containers()
@@ -280,7 +280,7 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                                 offset -> GroupTables.formatKey(offset.topic(), offset.partition()),
                                 Collectors.toList())));
         return Futures.collectResults(keysByTopic.entrySet().stream()
-                        .map(topic -> backend.getTopicCluster()
+                        .map(topic -> context.getTopicCluster()
                                 .fetchLayout(topic.getKey(), false)
                                 .handle((_, error) ->
                                         error != null && Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)
@@ -297,7 +297,7 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                         || !layout.join().stream().config().isPartitioned()
                         || getGeneration(layout.join()) <= offset.generation()
                 ? completedFuture(offset)
-                : backend.getPartitions()
+                : context.getPartitions()
                         .limitToGeneration(
                                 layout.join().stream(), offset.partition(), offset.offset(), offset.generation())
                         .thenApply(offset::withOffset);
@@ -322,7 +322,7 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
                     .add(new OffsetFetchResponsePartition()
                             .setPartitionIndex(partition)
                             .setErrorCode(
-                                    (backend.mayRead(name) ? Errors.NONE : Errors.TOPIC_AUTHORIZATION_FAILED).code())
+                                    (context.mayRead(name) ? Errors.NONE : Errors.TOPIC_AUTHORIZATION_FAILED).code())
                             .setCommittedOffset(offset == null ? OffsetFetchResponse.INVALID_OFFSET : offset.offset())
                             .setCommittedLeaderEpoch(
                                     offset == null || !withEpochs
@@ -335,7 +335,7 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
 
     private TableEntry encodeOffset(Layout layout, OffsetCommitRequestPartition partition) {
         StreamInfo stream = layout.stream();
-        if (!backend.mayRead(stream.name())) {
+        if (!context.mayRead(stream.name())) {
             throw Errors.TOPIC_AUTHORIZATION_FAILED.exception();
         }
         TopicPartitions.checkWritable(stream, partition.partitionIndex());
@@ -362,7 +362,7 @@ public record CommittedOffsets(Backend backend, GroupCoordinator coordinator) {
     }
 
     private Map<String, CompletableFuture<Layout>> fetchLayouts(Stream<String> topics) {
-        return topics.distinct().collect(Collectors.toMap(Function.identity(), backend::fetchLiveLayout));
+        return topics.distinct().collect(Collectors.toMap(Function.identity(), context::fetchLiveLayout));
     }
 
     /** Fails only if a layout is temporarily unknown. */

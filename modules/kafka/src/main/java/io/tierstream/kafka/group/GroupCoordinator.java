@@ -8,8 +8,8 @@ import io.tierstream.client.kafka.GroupSnapshot;
 import io.tierstream.client.kafka.GroupSnapshot.MemberSettings;
 import io.tierstream.client.kafka.TableCodec;
 import io.tierstream.client.partition.TableHandle;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.HeapLimit;
+import io.tierstream.kafka.context.HeapLimit;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.message.TableMessage;
 import io.tierstream.protocol.message.TableMessage.ScanTables;
 import io.tierstream.protocol.message.TableMessage.Table;
@@ -59,7 +59,7 @@ public final class GroupCoordinator {
 
     private final Map<String, CompletableFuture<LoadedGroup>> groups = new HashMap<>();
     private final HeapLimit heap;
-    private Backend backend;
+    private TokenContext context;
     private boolean tickScheduled;
 
     /** A group in memory. Its offsets are not cached, since only the table is sure to hold the latest ones. */
@@ -78,7 +78,7 @@ public final class GroupCoordinator {
         LoadedGroup(String groupId, Table stored) {
             this.groupId = groupId;
             this.table = new TableHandle(
-                    backend.getCluster(), CONTAINER_ID, TABLE_PREFIX + groupId, stored.version(), TIME_TO_LIVE);
+                    context.getCluster(), CONTAINER_ID, TABLE_PREFIX + groupId, stored.version(), TIME_TO_LIVE);
             GroupSnapshot snapshot = GroupSnapshot.EMPTY;
             for (TableEntry entry : stored.entries()) {
                 if (entry.key().equals(GroupSnapshot.TABLE_KEY)) {
@@ -88,8 +88,8 @@ public final class GroupCoordinator {
                 }
             }
             this.membership = new ConsumerGroup(
-                    backend.getLoop().getEventLoop(),
-                    backend.getLoop().getBrokers().view().clusterId(),
+                    context.getLoop().getEventLoop(),
+                    context.getLoop().getBrokers().view().clusterId(),
                     snapshot,
                     this::storeSnapshot);
             membership.removeMembersOfOtherClusters();
@@ -138,7 +138,7 @@ public final class GroupCoordinator {
         }
 
         /** Here and below, {@code requester} has the token that may read the topics of the changed offsets. */
-        public CompletableFuture<Void> storeOffsets(Backend requester, List<TableEntry> offsets) {
+        public CompletableFuture<Void> storeOffsets(TokenContext requester, List<TableEntry> offsets) {
             for (TableEntry entry : offsets) {
                 offsetKeys.add(entry.key());
                 keysStoredDuringCleanup.add(entry.key());
@@ -151,7 +151,7 @@ public final class GroupCoordinator {
         }
 
         /** {@code keys} need not exist. */
-        CompletableFuture<Void> removeOffsets(Backend requester, List<String> keys) {
+        CompletableFuture<Void> removeOffsets(TokenContext requester, List<String> keys) {
             List<TableEntry> removals = keys.stream()
                     .filter(offsetKeys::remove)
                     .map(key -> new TableEntry(key, null))
@@ -160,7 +160,7 @@ public final class GroupCoordinator {
         }
 
         /** At most once an hour, removes the keys that {@code search} finds, unless they are stored again meanwhile. */
-        void removeObsoleteOffsets(Backend requester, Function<Table, CompletableFuture<List<String>>> search) {
+        void removeObsoleteOffsets(TokenContext requester, Function<Table, CompletableFuture<List<String>>> search) {
             if (getNanos() - cleanupNanos < RENEWAL_INTERVAL_NANOS) {
                 return;
             }
@@ -181,7 +181,7 @@ public final class GroupCoordinator {
             if (!MEMBERSHIP_ERRORS.contains(Errors.forException(error))) {
                 return failedFuture(error);
             }
-            table.setCluster(backend.getCluster());
+            table.setCluster(context.getCluster());
             return table.detectForeignUpdate().thenCompose(stale -> {
                 if (stale) {
                     close();
@@ -190,7 +190,7 @@ public final class GroupCoordinator {
             });
         }
 
-        CompletableFuture<Void> deleteGroup(Backend requester) {
+        CompletableFuture<Void> deleteGroup(TokenContext requester) {
             if (!offsetKeys.stream()
                     .map(TableMessage::findTopic)
                     .filter(Objects::nonNull)
@@ -207,11 +207,11 @@ public final class GroupCoordinator {
         private CompletableFuture<Void> storeSnapshot(GroupSnapshot snapshot) {
             return exists()
                     ? updateTable(
-                            backend, List.of(TableCodec.encode(GroupSnapshot.TABLE_KEY, GroupSnapshot.class, snapshot)))
-                    : deleteGroup(backend);
+                            context, List.of(TableCodec.encode(GroupSnapshot.TABLE_KEY, GroupSnapshot.class, snapshot)))
+                    : deleteGroup(context);
         }
 
-        private CompletableFuture<Void> updateTable(Backend requester, List<TableEntry> entries) {
+        private CompletableFuture<Void> updateTable(TokenContext requester, List<TableEntry> entries) {
             updateNanos = getNanos();
             table.setCluster(requester.getCluster());
             return table.updateEntries(entries).whenComplete((_, error) -> {
@@ -257,14 +257,14 @@ public final class GroupCoordinator {
         }
     }
 
-    public GroupCoordinator(Backend backend) {
-        this.backend = backend;
-        this.heap = backend.getLoop().getHeap().groups();
+    public GroupCoordinator(TokenContext context) {
+        this.context = context;
+        this.heap = context.getLoop().getHeap().groups();
     }
 
     /** Acts through the token of the latest request, since an earlier one of the principal may have been revoked. */
-    public void setBackend(Backend latest) {
-        backend = latest;
+    public void setTokenContext(TokenContext latest) {
+        context = latest;
     }
 
     /** Runs {@code action} on a group of this node, which is loaded first if necessary. */
@@ -280,7 +280,7 @@ public final class GroupCoordinator {
         }
         CompletableFuture<LoadedGroup> group = groups.computeIfAbsent(
                 groupId,
-                _ -> fetchTable(backend, groupId)
+                _ -> fetchTable(context, groupId)
                         .thenApply(table -> new LoadedGroup(groupId, table))
                         .whenComplete((_, error) -> heap.addBytes(error == null ? 0 : -GROUP_OVERHEAD_BYTES)));
         scheduleTick();
@@ -292,14 +292,14 @@ public final class GroupCoordinator {
         });
     }
 
-    CompletableFuture<Table> fetchTable(Backend requester, String groupId) {
+    CompletableFuture<Table> fetchTable(TokenContext requester, String groupId) {
         return TableHandle.fetchTable(requester.getCluster(), CONTAINER_ID, TABLE_PREFIX + groupId);
     }
 
     /** Lists the stored groups that this node coordinates. */
     CompletableFuture<List<ListedGroup>> listGroups() {
-        return backend.getLoop()
-                .submitTableRead(() -> backend.getCluster()
+        return context.getLoop()
+                .submitTableRead(() -> context.getCluster()
                         .callContainer(
                                 CONTAINER_ID, new ScanTables(TABLE_PREFIX, GroupSnapshot.TABLE_KEY), TableValues.class))
                 .thenApply(result -> result.values().stream()
@@ -328,7 +328,7 @@ public final class GroupCoordinator {
     }
 
     private CompletableFuture<Integer> fetchPartitionCount(String topic) {
-        return backend.getLayouts()
+        return context.getLayouts()
                 .getRecentLayout(topic)
                 .thenApply(layout -> layout.stream().countPartitions())
                 .exceptionallyCompose(error -> Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)
@@ -337,12 +337,12 @@ public final class GroupCoordinator {
     }
 
     private boolean isCoordinator(String groupId) {
-        return backend.getLoop().getBrokers().chooseCoordinator(groupId)
-                == backend.getConfig().self().nodeId();
+        return context.getLoop().getBrokers().chooseCoordinator(groupId)
+                == context.getConfig().self().nodeId();
     }
 
     private long getNanos() {
-        return backend.getLoop().getEventLoop().getNanos();
+        return context.getLoop().getEventLoop().getNanos();
     }
 
     private void scheduleTick() {
@@ -350,7 +350,7 @@ public final class GroupCoordinator {
             return;
         }
         tickScheduled = true;
-        backend.getLoop().getEventLoop().schedule(TICK_NANOS, () -> {
+        context.getLoop().getEventLoop().schedule(TICK_NANOS, () -> {
             tickScheduled = false;
             groups.values().removeIf(CompletableFuture::isCompletedExceptionally);
             groups.values().stream()

@@ -7,12 +7,12 @@ import io.tierstream.client.kafka.GroupSnapshot;
 import io.tierstream.client.kafka.GroupSnapshot.MemberSettings;
 import io.tierstream.client.kafka.GroupSnapshot.MemberSnapshot;
 import io.tierstream.client.kafka.GroupSnapshot.Protocol;
-import io.tierstream.kafka.backend.AuthorizedOperations;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.ClientKind;
-import io.tierstream.kafka.backend.HeapReservation;
-import io.tierstream.kafka.backend.KafkaErrors;
-import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.context.AuthorizedOperations;
+import io.tierstream.kafka.context.ClientKind;
+import io.tierstream.kafka.context.HeapReservation;
+import io.tierstream.kafka.context.KafkaErrors;
+import io.tierstream.kafka.context.KafkaLoop;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.rpc.ChangeGuard;
@@ -76,11 +76,11 @@ public final class GroupRequests {
         return completedFuture(session)
                 .thenComposeAsync(
                         _ -> {
-                            Backend backend = loop.getBackend(session);
+                            TokenContext context = loop.getTokenContext(session);
                             GroupCoordinator coordinator = coordinatorsByPrincipal.computeIfAbsent(
-                                    session.getTokenInfo().principal(), _ -> new GroupCoordinator(backend));
-                            coordinator.setBackend(backend);
-                            return executeRequest(backend, coordinator, header, clientHost, request, clientKind, guard)
+                                    session.getTokenInfo().principal(), _ -> new GroupCoordinator(context));
+                            coordinator.setTokenContext(context);
+                            return executeRequest(context, coordinator, header, clientHost, request, clientKind, guard)
                                     .<ApiMessage>thenApply(response -> response);
                         },
                         loop.getEventLoop())
@@ -100,7 +100,7 @@ public final class GroupRequests {
     }
 
     private static CompletableFuture<? extends ApiMessage> executeRequest(
-            Backend backend,
+            TokenContext context,
             GroupCoordinator coordinator,
             RequestHeader header,
             String clientHost,
@@ -127,10 +127,10 @@ public final class GroupRequests {
                 coordinator.useGroup(
                         data.groupId(),
                         group -> completedFuture(leaveGroup(group.membership, data, header.apiVersion())));
-            case OffsetCommitRequestData data -> new CommittedOffsets(backend, coordinator).commitOffsets(data, guard);
-            case OffsetDeleteRequestData data -> new CommittedOffsets(backend, coordinator).deleteOffsets(data, guard);
+            case OffsetCommitRequestData data -> new CommittedOffsets(context, coordinator).commitOffsets(data, guard);
+            case OffsetDeleteRequestData data -> new CommittedOffsets(context, coordinator).deleteOffsets(data, guard);
             case OffsetFetchRequestData data ->
-                new CommittedOffsets(backend, coordinator).fetchOffsets(data, clientKind);
+                new CommittedOffsets(context, coordinator).fetchOffsets(data, clientKind);
             case ListGroupsRequestData data ->
                 coordinator
                         .listGroups()
@@ -141,7 +141,7 @@ public final class GroupRequests {
                                         .toList()));
             case DescribeGroupsRequestData data ->
                 HeapReservation.buildResponse(
-                                backend.getLoop(),
+                                context.getLoop(),
                                 reservation -> Futures.collectResults(data.groups().stream()
                                         .distinct()
                                         .map(groupId -> describeGroup(coordinator, groupId, reservation))
@@ -156,7 +156,7 @@ public final class GroupRequests {
             case DeleteGroupsRequestData data ->
                 Futures.collectResults(data.groupsNames().stream()
                                 .distinct()
-                                .map(groupId -> deleteGroup(backend, coordinator, groupId, guard))
+                                .map(groupId -> deleteGroup(context, coordinator, groupId, guard))
                                 .toList())
                         .thenApply(results ->
                                 new DeleteGroupsResponseData().setResults(new DeletableGroupResultCollection(results)));
@@ -227,7 +227,7 @@ public final class GroupRequests {
     }
 
     private static CompletableFuture<DeletableGroupResult> deleteGroup(
-            Backend backend, GroupCoordinator coordinator, String groupId, ChangeGuard guard) {
+            TokenContext context, GroupCoordinator coordinator, String groupId, ChangeGuard guard) {
         return coordinator
                 .useGroup(groupId, group -> {
                     guard.checkLookup();
@@ -236,7 +236,7 @@ public final class GroupRequests {
                     } else if (group.membership.getState() != GroupState.EMPTY) {
                         throw Errors.NON_EMPTY_GROUP.exception();
                     }
-                    return group.deleteGroup(backend);
+                    return group.deleteGroup(context);
                 })
                 .handle((_, error) -> new DeletableGroupResult()
                         .setGroupId(groupId)

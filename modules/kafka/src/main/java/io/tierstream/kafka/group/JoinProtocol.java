@@ -1,6 +1,6 @@
 package io.tierstream.kafka.group;
 
-import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.context.ClientKind;
 
 /**
  * What the sender of a JoinGroup request understands.

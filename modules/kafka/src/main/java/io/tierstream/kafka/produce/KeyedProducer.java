@@ -7,7 +7,7 @@ import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.client.writer.WriterFactory;
-import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.StreamInfo;
@@ -28,7 +28,7 @@ public final class KeyedProducer {
     /** With {@code acks=0} nothing times out, but segments recognize a resend for 1.5 times this long. */
     private static final Duration UNACKNOWLEDGED_DELIVERY_TIMEOUT = Duration.ofMinutes(40);
 
-    private final Backend backend;
+    private final TokenContext context;
     private final StreamInfo stream;
     private final ProducerKey key;
     private final Deque<WaitingBatch> waitingBatches = new ArrayDeque<>();
@@ -46,8 +46,8 @@ public final class KeyedProducer {
             BooleanSupplier abandoned,
             CompletableFuture<CompletableFuture<Void>> dispatch) {}
 
-    public KeyedProducer(Backend backend, StreamInfo stream, ProducerKey key) {
-        this.backend = backend;
+    public KeyedProducer(TokenContext context, StreamInfo stream, ProducerKey key) {
+        this.context = context;
         this.stream = stream;
         this.key = key;
     }
@@ -118,9 +118,9 @@ public final class KeyedProducer {
             return;
         }
         opening = true;
-        Futures.handleOutcome(backend.getCluster().getLoop(), updateSession(), this::startSession, error -> {
-            if (!key.isExpirable() && error.isRetryable() && !backend.isRevoked()) {
-                backend.getCluster().getLoop().schedule(Backend.RETRY_DELAY.toNanos(), () -> {
+        Futures.handleOutcome(context.getCluster().getLoop(), updateSession(), this::startSession, error -> {
+            if (!key.isExpirable() && error.isRetryable() && !context.isRevoked()) {
+                context.getCluster().getLoop().schedule(TokenContext.RETRY_DELAY.toNanos(), () -> {
                     opening = false;
                     openSession();
                 });
@@ -163,17 +163,17 @@ public final class KeyedProducer {
     private CompletableFuture<ProducerSession> createSession() {
         closeSession();
         WriterOptions options = WriterOptions.DEFAULT.withDeliveryTimeout(
-                key.isExpirable() ? Backend.REQUEST_TIMEOUT : UNACKNOWLEDGED_DELIVERY_TIMEOUT);
-        WriterFactory factory = ProducerPool.of(backend).getWriterFactory();
+                key.isExpirable() ? TokenContext.REQUEST_TIMEOUT : UNACKNOWLEDGED_DELIVERY_TIMEOUT);
+        WriterFactory factory = ProducerPool.of(context).getWriterFactory();
         if (key.producerId() < 0) {
             return fetchLayout()
                     .thenApply(layout -> new KeyedWindow(
-                            backend.getCluster().getLoop(),
+                            context.getCluster().getLoop(),
                             factory.createAnonymousWriter(layout, options),
                             factory.createAnonymousWriter(layout, options),
                             key.isExpirable()));
         }
-        ClusterClient cluster = backend.getCluster();
+        ClusterClient cluster = context.getCluster();
         boolean permanentGap = waitingBatches.stream().anyMatch(WaitingBatch::permanentGap);
         return sessionClosed
                 .thenCompose(_ -> fetchLayout())
@@ -189,7 +189,7 @@ public final class KeyedProducer {
 
     /** Needs no controller quorum. */
     private CompletableFuture<Layout> fetchLayout() {
-        return backend.getLayouts()
+        return context.getLayouts()
                 .getRecentLayout(stream.name())
                 .thenApply(layout -> StreamStarts.checkSameStream(stream, layout));
     }

@@ -6,7 +6,7 @@ import io.tierstream.client.AppendCallback;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.partition.UnverifiedRetryException;
 import io.tierstream.client.writer.StreamWriter;
-import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.kafka.produce.ProducerProgress.BatchDigest;
 import io.tierstream.kafka.produce.StoredEvents.Match;
 import io.tierstream.protocol.message.PartitionMessage.PartitionBatch;
@@ -245,7 +245,7 @@ final class KeyedSession implements ProducerSession {
         var events = new StoredEvents(cluster, progress, firstSequence, firstSequence + batch.getEventCount());
         BooleanSupplier decided =
                 () -> events.isFinished() || events.containsRange(firstSequence, firstSequence + batch.getEventCount());
-        return events.awaitCondition(decided, Backend.REQUEST_TIMEOUT).thenAccept(known -> {
+        return events.awaitCondition(decided, TokenContext.REQUEST_TIMEOUT).thenAccept(known -> {
             events.close();
             if (!known) {
                 throw new TierstreamException(
@@ -345,7 +345,7 @@ final class KeyedSession implements ProducerSession {
         cluster.getLoop().schedule(delayNanos, () -> {
             releaseScheduled = false;
             if (!hasFailed() && (lease.getRemainingNanos() > 0 || !isIdle())) {
-                scheduleRelease(Math.max(lease.getRemainingNanos(), Backend.RETRY_DELAY.toNanos()));
+                scheduleRelease(Math.max(lease.getRemainingNanos(), TokenContext.RETRY_DELAY.toNanos()));
             } else {
                 var _ = endLease();
             }

@@ -2,7 +2,7 @@ package io.tierstream.kafka.produce;
 
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WithdrawableCallback;
-import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -35,7 +35,7 @@ final class KeyedWindow implements ProducerSession {
     /** The window grows while batches are acknowledged within this time and the quota, and shrinks otherwise. */
     private static final long TARGET_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private static final long TIMEOUT_NANOS = Backend.REQUEST_TIMEOUT.toNanos();
+    private static final long TIMEOUT_NANOS = TokenContext.REQUEST_TIMEOUT.toNanos();
 
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -161,7 +161,7 @@ final class KeyedWindow implements ProducerSession {
             if (expirable && loop.getNanos() - startNanos >= TIMEOUT_NANOS) {
                 failBatches(new TierstreamException(
                         ErrorCode.TIMEOUT,
-                        "this node has paused for %d s or more".formatted(Backend.REQUEST_TIMEOUT.toSeconds())));
+                        "this node has paused for %d s or more".formatted(TokenContext.REQUEST_TIMEOUT.toSeconds())));
             }
             sendBatches();
             scheduleTick();

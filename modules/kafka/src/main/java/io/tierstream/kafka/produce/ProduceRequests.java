@@ -8,11 +8,11 @@ import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.partition.PartitionWriter;
 import io.tierstream.client.partition.UnverifiedRetryException;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.ContainerProbe;
-import io.tierstream.kafka.backend.KafkaErrors;
-import io.tierstream.kafka.backend.ProduceMemory;
-import io.tierstream.kafka.backend.TopicPartitions;
+import io.tierstream.kafka.context.ContainerProbe;
+import io.tierstream.kafka.context.KafkaErrors;
+import io.tierstream.kafka.context.ProduceMemory;
+import io.tierstream.kafka.context.TokenContext;
+import io.tierstream.kafka.context.TopicPartitions;
 import io.tierstream.kafkabatch.KafkaBatches;
 import io.tierstream.protocol.message.ControllerMessage.AllocateSessionEpoch;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
@@ -54,7 +54,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unavailabilityListener runs when a batch fails because this node has not reached a container in time
  */
-public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnable unavailabilityListener) {
+public record ProduceRequests(TokenContext context, ProducePipeline pipeline, Runnable unavailabilityListener) {
     private static final long MAX_DECODED_REQUEST_BYTES = 64 << 20;
 
     /** An estimate of the heap that an unanswered batch takes besides its records. */
@@ -72,9 +72,9 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
         if (request.transactionalId() != null) {
             return completedFuture(response.setErrorCode(Errors.UNSUPPORTED_VERSION.code()));
         }
-        return backend.getCluster()
+        return context.getCluster()
                 .callController(new AllocateSessionEpoch(), SessionEpoch.class)
-                .thenCompose(unique -> backend.getLoop().getBrokers().nodes().isEmpty()
+                .thenCompose(unique -> context.getLoop().getBrokers().nodes().isEmpty()
                         ? completedFuture(response.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code()))
                         : createProducerId(unique.epoch()).thenApply(response::setProducerId))
                 .exceptionally(error ->
@@ -85,12 +85,12 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
     }
 
     private CompletableFuture<Long> createProducerId(long epoch) {
-        ClusterView view = backend.getLoop().getBrokers().view();
+        ClusterView view = context.getLoop().getBrokers().view();
         int containerCount = Math.clamp(view.containers().size(), 1, 1 << CONTAINER_BITS);
         // A restored cluster counts from 0 again, and must not repeat the ids whose progress it has inherited.
         long number =
                 epoch + UUID.nameUUIDFromBytes(view.clusterId().getBytes(UTF_8)).getMostSignificantBits();
-        return ContainerProbe.findReadyContainer(backend.getCluster(), (int) (epoch % containerCount), containerCount)
+        return ContainerProbe.findReadyContainer(context.getCluster(), (int) (epoch % containerCount), containerCount)
                 .thenApply(containerId -> (number << CONTAINER_BITS & Long.MAX_VALUE) | containerId);
     }
 
@@ -102,16 +102,16 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
     public CompletableFuture<List<CompletableFuture<Layout>>> admitRequest(ProduceRequestData request) {
         var lookup = new CompletableFuture<List<CompletableFuture<Layout>>>();
         fetchLayouts(request, lookup);
-        return lookup.thenCompose(layouts -> new QuotaWait(backend, pipeline)
+        return lookup.thenCompose(layouts -> new QuotaWait(context, pipeline)
                 .awaitProducers(request, layouts)
-                .thenCompose(_ -> backend.getLoop()
+                .thenCompose(_ -> context.getLoop()
                         .getProduceMemory()
                         .admitRequest(getFirstTopic(request), () -> isExpirable(request)))
                 .thenApply(_ -> layouts));
     }
 
     private boolean isExpirable(ProduceRequestData request) {
-        return request.acks() != 0 || pipeline.isOverMemoryLimit() || backend.isRevoked();
+        return request.acks() != 0 || pipeline.isOverMemoryLimit() || context.isRevoked();
     }
 
     private void fetchLayouts(ProduceRequestData request, CompletableFuture<List<CompletableFuture<Layout>>> result) {
@@ -125,9 +125,9 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
                             .anyMatch(layout -> layout.isCompletedExceptionally()
                                     && Failures.unwrapError(layout.exceptionNow())
                                             .isRetryable())) {
-                backend.getCluster()
+                context.getCluster()
                         .getLoop()
-                        .schedule(Backend.RETRY_DELAY.toNanos(), () -> fetchLayouts(request, result));
+                        .schedule(TokenContext.RETRY_DELAY.toNanos(), () -> fetchLayouts(request, result));
             } else {
                 result.complete(layouts);
             }
@@ -136,11 +136,11 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
 
     private CompletableFuture<Layout> fetchLayout(String topic) {
         try {
-            backend.checkLease();
+            context.checkLease();
         } catch (TierstreamException exception) {
             return failedFuture(exception);
         }
-        return backend.getLayouts().getLayout(topic).thenApply(layout -> {
+        return context.getLayouts().getLayout(topic).thenApply(layout -> {
             if (layout.stream().findOwnPrefixTopic() != null) {
                 throw Errors.INVALID_TOPIC_EXCEPTION.exception("topic='%s' is a read-only prefix topic; produce to '%s'"
                         .formatted(topic, PrefixTopic.findStreamName(topic)));
@@ -191,7 +191,7 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
                     MemoryRecords input =
                             partition.records() instanceof MemoryRecords records ? records : MemoryRecords.EMPTY;
                     ProducedBatch batch = decodeBatch(input, decodedBytes);
-                    backend.getLoop().recordProducedEvents(batch.getEventCount());
+                    context.getLoop().recordProducedEvents(batch.getEventCount());
                     Bytes original = layout.join().stream().config().isPartitioned()
                             ? KafkaBatches.copyForJournal(input, batch.getByteCount())
                             : null;
@@ -210,7 +210,7 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
                 } catch (RuntimeException exception) {
                     ApiError error = KafkaErrors.convertTopicError(exception);
                     if (error.exception() instanceof RetriableException) {
-                        ProducerPool.of(backend)
+                        ProducerPool.of(context)
                                 .getSequenceGaps()
                                 .forgetRefusals(
                                         new TopicPartition(topic.name(), partition.index())); // It may fill a gap.
@@ -220,13 +220,13 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
             }
             if (!acknowledged
                     && !topicResponse.partitionResponses().isEmpty()
-                    && !backend.getLoop().getHeap().producers().hasCapacity(0)) {
+                    && !context.getLoop().getHeap().producers().hasCapacity(0)) {
                 decodedBytes += ProducerPool.KEYED_PRODUCER_BYTES;
             }
         }
         long heldBytes = decodedBytes;
         String firstTopic = getFirstTopic(request);
-        ProduceMemory memory = backend.getLoop().getProduceMemory();
+        ProduceMemory memory = context.getLoop().getProduceMemory();
         memory.addBytes(firstTopic, heldBytes);
         return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
                 .<@Nullable ApiMessage>handle((_, _) -> {
@@ -263,7 +263,7 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
                     "the request exceeds %d bytes after decompression; the client sends this batch again"
                             .formatted(MAX_DECODED_REQUEST_BYTES));
         }
-        return ProducedBatch.decode(input, backend.getLoop().getScratchBuffer());
+        return ProducedBatch.decode(input, context.getLoop().getScratchBuffer());
     }
 
     /**
@@ -282,7 +282,7 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
         }
         var producer = new ProducerKey(layout.stream().streamId(), batch.getProducerId(), partition);
         var topicPartition = new TopicPartition(layout.stream().name(), partition);
-        SequenceGaps gaps = ProducerPool.of(backend).getSequenceGaps();
+        SequenceGaps gaps = ProducerPool.of(context).getSequenceGaps();
         int refusalCount = gaps.recordArrival(topicPartition, producer, batch);
         boolean permanentGap = refusalCount >= SequenceGaps.REFUSALS_BEFORE_PERMANENT;
         boolean partitioned = layout.stream().config().isPartitioned();
@@ -316,12 +316,12 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
             ProducerKey key = batch.isIdempotent()
                     ? new ProducerKey(streamId, batch.getProducerId(), partition)
                     : ProducerKey.createUnsequenced(streamId, expirable);
-            return ProducerPool.of(backend)
+            return ProducerPool.of(context)
                     .getKeyedProducer(layout.stream(), key)
                     .appendBatch(batch, permanentGap, pipeline, abandoned)
                     .thenApply(_ -> PartitionResult.UNKNOWN_OFFSET);
         }
-        PartitionWriter writer = ProducerPool.of(backend).getPartitionWriter(layout, partition);
+        PartitionWriter writer = ProducerPool.of(context).getPartitionWriter(layout, partition);
         if (!batch.isIdempotent()) {
             return writer.appendUnsequenced(
                     batch.getEventCount(),
@@ -350,7 +350,7 @@ public record ProduceRequests(Backend backend, ProducePipeline pipeline, Runnabl
                     new ApiError(Errors.DUPLICATE_SEQUENCE_NUMBER, retry.getMessage()));
         }
         if (Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)) {
-            backend.getLayouts().removeLayout(topic);
+            context.getLayouts().removeLayout(topic);
         } else if (Completions.hasCode(error, ErrorCode.TIMEOUT) || Completions.hasCode(error, ErrorCode.UNAVAILABLE)) {
             unavailabilityListener.run();
         }

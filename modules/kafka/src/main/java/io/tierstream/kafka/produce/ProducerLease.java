@@ -2,7 +2,7 @@ package io.tierstream.kafka.produce;
 
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
-import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.PartitionMessage;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -65,7 +65,7 @@ final class ProducerLease {
                         .fetchReports()
                         .thenCompose(settled -> settled || loop.getNanos() - deadlineNanos >= 0
                                 ? CompletableFuture.completedFuture(progress)
-                                : awaitDelay(loop, Backend.RETRY_DELAY.toNanos())
+                                : awaitDelay(loop, TokenContext.RETRY_DELAY.toNanos())
                                         .thenCompose(_ -> pollProgress(cluster, key, deadlineNanos))));
     }
 

@@ -2,9 +2,9 @@ package io.tierstream.kafka.produce;
 
 import io.tierstream.client.partition.PartitionWriter;
 import io.tierstream.client.writer.WriterFactory;
-import io.tierstream.kafka.backend.Backend;
-import io.tierstream.kafka.backend.HeapLimit;
-import io.tierstream.kafka.backend.KafkaLoop;
+import io.tierstream.kafka.context.HeapLimit;
+import io.tierstream.kafka.context.KafkaLoop;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.StreamInfo;
@@ -18,14 +18,14 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.protocol.Errors;
 
-/** The writers of one backend's producers. A closed producer's next batch continues from its stored progress. */
-public final class ProducerPool implements Backend.Component {
+/** The writers of one token context's producers. A closed producer's next batch continues from its stored progress. */
+public final class ProducerPool implements TokenContext.Component {
     private static final Duration MAX_BATCH_DELAY = Duration.ofMillis(1);
 
     /** An estimate for a native writer with a few segment queues, and the producer's progress. */
     static final long KEYED_PRODUCER_BYTES = 8 << 10;
 
-    private final Backend backend;
+    private final TokenContext context;
     private final KafkaLoop loop;
     private final WriterFactory writerFactory;
     private final SequenceGaps sequenceGaps;
@@ -35,15 +35,15 @@ public final class ProducerPool implements Backend.Component {
 
     private record PartitionKey(long streamId, int partition) {}
 
-    private ProducerPool(Backend backend) {
-        this.backend = backend;
-        this.loop = backend.getLoop();
-        this.writerFactory = new WriterFactory(backend.getCluster(), MAX_BATCH_DELAY);
+    private ProducerPool(TokenContext context) {
+        this.context = context;
+        this.loop = context.getLoop();
+        this.writerFactory = new WriterFactory(context.getCluster(), MAX_BATCH_DELAY);
         this.sequenceGaps = new SequenceGaps(loop.getEventLoop(), loop.getHeap().gaps());
     }
 
-    public static ProducerPool of(Backend backend) {
-        return backend.getComponent(ProducerPool.class, ProducerPool::new);
+    public static ProducerPool of(TokenContext context) {
+        return context.getComponent(ProducerPool.class, ProducerPool::new);
     }
 
     public WriterFactory getWriterFactory() {
@@ -58,7 +58,7 @@ public final class ProducerPool implements Backend.Component {
         recentStreamIds.add(layout.stream().streamId());
         return partitionWriters.computeIfAbsent(
                 new PartitionKey(layout.stream().streamId(), partition),
-                _ -> backend.getPartitions().createWriter(layout, partition));
+                _ -> context.getPartitions().createWriter(layout, partition));
     }
 
     /** A producer that is not expirable may exceed the limit on the heap. Its requests then count it in {@link ProduceMemory}. */
@@ -70,7 +70,7 @@ public final class ProducerPool implements Backend.Component {
                 throw Errors.REQUEST_TIMED_OUT.exception(heap.describeUsage());
             }
             heap.addBytes(KEYED_PRODUCER_BYTES);
-            producer = new KeyedProducer(backend, stream, key);
+            producer = new KeyedProducer(context, stream, key);
             keyedProducers.put(key, producer);
         }
         return producer;
@@ -106,7 +106,7 @@ public final class ProducerPool implements Backend.Component {
     }
 
     @Override
-    public boolean sweep(boolean revoked) {
+    public boolean evictIdleState(boolean revoked) {
         if (revoked) { // Batches with acks=0 have no timeout.
             var error = new TierstreamException(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
             partitionWriters.values().forEach(writer -> writer.failBatches(error));

@@ -1,6 +1,6 @@
 package io.tierstream.kafka.produce;
 
-import io.tierstream.kafka.backend.Backend;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.StreamInfo;
@@ -22,7 +22,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
  * whole, since librdkafka renumbers the records of one that outlasts its message timeout. The wait precedes the reservation of
  * sequences, so its timeout changes nothing. Confined to its event loop.
  */
-record QuotaWait(Backend backend, ProducePipeline pipeline) {
+record QuotaWait(TokenContext context, ProducePipeline pipeline) {
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** The index of the producer id in a record batch. */
@@ -34,19 +34,19 @@ record QuotaWait(Backend backend, ProducePipeline pipeline) {
     CompletableFuture<Void> awaitProducers(ProduceRequestData request, List<CompletableFuture<Layout>> layouts) {
         var result = new CompletableFuture<Void>();
         pollProducers(
-                listProducers(request, layouts), backend.getCluster().getLoop().getNanos(), result);
+                listProducers(request, layouts), context.getCluster().getLoop().getNanos(), result);
         return result;
     }
 
     private void pollProducers(List<Producer> producers, long startNanos, CompletableFuture<Void> result) {
-        EventLoop loop = backend.getCluster().getLoop();
+        EventLoop loop = context.getCluster().getLoop();
         long waitNanos = loop.getNanos() - startNanos;
         if (producers.isEmpty()
                 || producers.stream()
                         .noneMatch(
-                                producer -> ProducerPool.of(backend).mustWaitForQuota(producer.stream, producer.key))) {
+                                producer -> ProducerPool.of(context).mustWaitForQuota(producer.stream, producer.key))) {
             result.complete(null);
-        } else if (pipeline.isExpired() || waitNanos >= Backend.REQUEST_TIMEOUT.toNanos()) {
+        } else if (pipeline.isExpired() || waitNanos >= TokenContext.REQUEST_TIMEOUT.toNanos()) {
             result.completeExceptionally(new TierstreamException(
                     ErrorCode.TIMEOUT,
                     "a request has waited %d ms for its stream's quota"

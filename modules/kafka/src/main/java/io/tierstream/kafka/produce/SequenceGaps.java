@@ -2,7 +2,7 @@ package io.tierstream.kafka.produce;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tierstream.kafka.backend.HeapLimit;
+import io.tierstream.kafka.context.HeapLimit;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;

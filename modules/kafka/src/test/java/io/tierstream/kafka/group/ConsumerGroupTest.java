@@ -7,7 +7,7 @@ import io.tierstream.client.kafka.GroupSnapshot;
 import io.tierstream.client.kafka.GroupSnapshot.MemberSettings;
 import io.tierstream.client.kafka.GroupSnapshot.Protocol;
 import io.tierstream.client.kafka.TableCodec;
-import io.tierstream.kafka.backend.ClientKind;
+import io.tierstream.kafka.context.ClientKind;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.testkit.SimulatedWorld;

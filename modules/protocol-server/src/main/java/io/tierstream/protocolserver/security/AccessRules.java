@@ -57,7 +57,7 @@ public final class AccessRules {
             AppendMessage.SegmentReady.class,
             AppendMessage.BatchPaced.class,
             AppendMessage.WriterThrottled.class,
-            AppendMessage.Stamp.class,
+            AppendMessage.ContainerTimestamp.class,
             AppendMessage.DictionaryOffered.class,
             ReadMessage.DictionaryDefined.class,
             ReadMessage.Events.class,

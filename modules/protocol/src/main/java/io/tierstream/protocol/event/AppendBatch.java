@@ -19,7 +19,7 @@ import io.tierstream.protocol.model.TierstreamException;
  * 20 i32 ageSeconds     the time since the oldest of the events was first sent
  * 24 i32 eventCount     at least 1
  * 28 i32 bodyLength     the bytes after the header
- * 32 i32 stamp          of an anonymous session, the least stamp of the events; see AppendMessage.Stamp
+ * 32 i32 stamp          of an anonymous session, the least stamp of the events; see AppendMessage.ContainerTimestamp
  * 36 eventCount x i64   sequences, not negative and strictly increasing
  *    eventCount x {@link EventRecord}
  * </pre>

@@ -108,7 +108,7 @@ public sealed interface AppendMessage extends Message {
     @TypeId(15)
     record BatchPaced(long batchNumber, int delayMicros) implements AppendMessage {}
 
-    /** Asks for a {@link Stamp} now, and for each newer one before a later result. */
+    /** Asks for a {@link ContainerTimestamp} now, and for each newer one before a later result. */
     @TypeId(410)
     record GetStamp() implements AppendMessage {}
 
@@ -117,7 +117,7 @@ public sealed interface AppendMessage extends Message {
      * connection, and never raises the stamp of an event that may have been stored.
      */
     @TypeId(411)
-    record Stamp(int stamp) implements AppendMessage {}
+    record ContainerTimestamp(int stamp) implements AppendMessage {}
 
     /**
      * A batch of which nothing was stored. Later batches of the same attempt are refused too.

@@ -6,7 +6,7 @@ import io.tierstream.iceberg.IcebergService;
 import io.tierstream.iceberg.TableConfig;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.kafka.KafkaListener;
-import io.tierstream.kafka.backend.KafkaConfig;
+import io.tierstream.kafka.context.KafkaConfig;
 import io.tierstream.protocol.model.Address;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.NodeInfo;

@@ -9,6 +9,7 @@ import io.tierstream.protocol.message.AppendMessage.AppendResult;
 import io.tierstream.protocol.message.AppendMessage.BatchPaced;
 import io.tierstream.protocol.message.AppendMessage.CloseWriter;
 import io.tierstream.protocol.message.AppendMessage.CompressedAppend;
+import io.tierstream.protocol.message.AppendMessage.ContainerTimestamp;
 import io.tierstream.protocol.message.AppendMessage.DictionaryOffered;
 import io.tierstream.protocol.message.AppendMessage.Duplicates;
 import io.tierstream.protocol.message.AppendMessage.GetStamp;
@@ -17,7 +18,6 @@ import io.tierstream.protocol.message.AppendMessage.Refusal;
 import io.tierstream.protocol.message.AppendMessage.ReportAppendTimes;
 import io.tierstream.protocol.message.AppendMessage.SegmentReady;
 import io.tierstream.protocol.message.AppendMessage.SetDictionary;
-import io.tierstream.protocol.message.AppendMessage.Stamp;
 import io.tierstream.protocol.message.AppendMessage.WriterThrottled;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.AppendTimes;
@@ -112,7 +112,12 @@ public final class AppendConnection implements InputGate.Input {
                     append.release();
                 }
             }
-            case AppendResult _, SegmentReady _, BatchPaced _, WriterThrottled _, Stamp _, DictionaryOffered _ ->
+            case AppendResult _,
+                    SegmentReady _,
+                    BatchPaced _,
+                    WriterThrottled _,
+                    ContainerTimestamp _,
+                    DictionaryOffered _ ->
                 throw new TierstreamException(ErrorCode.INVALID_ARGUMENT, "a client must not send " + message);
         }
     }
@@ -255,7 +260,7 @@ public final class AppendConnection implements InputGate.Input {
 
     private void sendStamp() {
         sentStamp = service.getPipeline().getStamp();
-        connection.send(new Stamp(sentStamp));
+        connection.send(new ContainerTimestamp(sentStamp));
     }
 
     /** Thousands of writers can share a request. Those whose refusal has no successors look them up, or send again. */

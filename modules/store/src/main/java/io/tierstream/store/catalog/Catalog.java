@@ -95,7 +95,7 @@ public final class Catalog implements TieringCatalog {
         pages.setFailureListener(damageMonitor::recordFailure);
         fence = new ContainerFence(context, access, objectStore);
         updater = new IndexUpdater(context, fence);
-        var compactor = new Compactor(context, updater);
+        var compactor = new ChunkCompactor(context, updater);
         var dropper = new SliceDropper(context, updater, compactor);
         garbageCollector = new GarbageCollector(context, fence, objectStore::getBucketIndex);
         var orphanCollector = new OrphanCollector(

@@ -48,13 +48,13 @@ final class ChangeLogService {
     private final CatalogContext context;
     private final ChunkChangeLog changeLog;
     private final GarbageCollector garbageCollector;
-    private final Compactor compactor;
+    private final ChunkCompactor compactor;
     private final LongFunction<CompletableFuture<Optional<Segment>>> segmentLoader;
 
     ChangeLogService(
             CatalogContext context,
             GarbageCollector garbageCollector,
-            Compactor compactor,
+            ChunkCompactor compactor,
             LongFunction<CompletableFuture<Optional<Segment>>> segmentLoader) {
         this.context = context;
         this.changeLog = context.getState().getChangeLog();

@@ -19,13 +19,13 @@ import java.util.function.UnaryOperator;
 /** Answers one page of a {@link ListChunks} request from the index. */
 final class ChunkLister {
     private final CatalogContext context;
-    private final Compactor compactor;
+    private final ChunkCompactor compactor;
     private final LongFunction<CompletableFuture<Optional<Segment>>> segmentLoader;
     private final UnaryOperator<String> urlResolver;
 
     ChunkLister(
             CatalogContext context,
-            Compactor compactor,
+            ChunkCompactor compactor,
             LongFunction<CompletableFuture<Optional<Segment>>> segmentLoader,
             UnaryOperator<String> urlResolver) {
         this.context = context;

@@ -55,7 +55,7 @@ final class ChunkMerger {
 
     private final CatalogContext context;
     private final IndexUpdater updater;
-    private final Compactor compactor;
+    private final ChunkCompactor compactor;
     private final ObjectStore objectStore;
     private final Map<MergeGroup, Deque<WaitingChunk>> chunksByGroup = new LinkedHashMap<>();
 
@@ -77,7 +77,7 @@ final class ChunkMerger {
 
     private record MergePlan(List<ObjectRange> ranges, byte[] footer, IndexChanges changes) {}
 
-    ChunkMerger(CatalogContext context, IndexUpdater updater, Compactor compactor, ObjectStore objectStore) {
+    ChunkMerger(CatalogContext context, IndexUpdater updater, ChunkCompactor compactor, ObjectStore objectStore) {
         this.context = context;
         this.updater = updater;
         this.compactor = compactor;

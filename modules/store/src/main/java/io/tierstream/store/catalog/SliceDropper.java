@@ -24,13 +24,13 @@ import java.util.stream.Stream;
 final class SliceDropper {
     private final CatalogContext context;
     private final IndexUpdater updater;
-    private final Compactor compactor;
+    private final ChunkCompactor compactor;
     private final int maxSliceCount;
 
     /** Whether the running update leaves slices that are already due. */
     private boolean behind;
 
-    SliceDropper(CatalogContext context, IndexUpdater updater, Compactor compactor) {
+    SliceDropper(CatalogContext context, IndexUpdater updater, ChunkCompactor compactor) {
         this.context = context;
         this.updater = updater;
         this.compactor = compactor;

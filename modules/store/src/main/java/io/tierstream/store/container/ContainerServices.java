@@ -66,7 +66,7 @@ import io.tierstream.store.restore.RestoreService;
 import io.tierstream.store.retention.RetentionService;
 import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.StoredStream;
-import io.tierstream.store.table.TableService;
+import io.tierstream.store.table.KeyValueTableService;
 import io.tierstream.store.throttle.AppendThrottle;
 import io.tierstream.store.throttle.BacklogMemory;
 import io.tierstream.store.throttle.SteadyRates;
@@ -419,7 +419,7 @@ final class ContainerServices {
             case ListGroups _, DeleteGroup _, ReleaseHandoff _, TableMessage.GetTable _ -> true;
             case ExpireStream request -> request.start() == null;
             case TableMessage.UpdateTable update ->
-                TableService.isRemoval(context.state().getTables(), update);
+                KeyValueTableService.isRemoval(context.state().getTables(), update);
             default -> false;
         };
     }
@@ -475,7 +475,7 @@ final class ContainerServices {
             case GetJournalSegments request -> queries.getJournalSegments(request.streamId(), request.fromMicros());
             case GetStreamTotals request -> queries.getTotals(request.streamId());
             case TableMessage request ->
-                new TableService(context, restorePending.getAsBoolean()).executeRequest(request);
+                new KeyValueTableService(context, restorePending.getAsBoolean()).executeRequest(request);
             case GetRetentionReport request -> retention.createReport(request);
             case ExpireStream request -> runStep(() -> retention.expireStream(request));
             case GroupRequest request -> groupService.executeRequest(request);

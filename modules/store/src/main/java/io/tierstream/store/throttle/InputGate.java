@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * every other stream would wait behind it. Confined to the container's loop.
  *
  * <p>A connection is paused after a large request whose stream has reached its limit of uncommitted bytes: the
- * {@link SurgeWindow}, or what its {@linkplain SteadyRates steady rate} appends in {@link #STEADY_HORIZON_SECONDS} if that is
+ * {@link CongestionWindow}, or what its {@linkplain SteadyRates steady rate} appends in {@link #STEADY_HORIZON_SECONDS} if that is
  * more. A stream that is alone on its node has no such limit. Beyond the container's own limit, any request pauses its connection.
  * Paused connections {@linkplain TurnQueue take turns}, and while a stream has any, its other large requests join them.
  * All do while new connections wait for their start, which long iterations would postpone.
@@ -39,7 +39,7 @@ public final class InputGate {
 
     private final ContainerContext context;
     private final SteadyRates steadyRates;
-    private final SurgeWindow window;
+    private final CongestionWindow window;
     private final long largeRequestBytes;
     private final long startNanos;
     private final Long2ObjectMap<Flow> flowsByStream = new Long2ObjectLinkedOpenHashMap<>();
@@ -99,7 +99,7 @@ public final class InputGate {
         this.starter = starter;
         this.context = context;
         this.steadyRates = steadyRates;
-        this.window = new SurgeWindow(context.config().maxUncommittedBytes());
+        this.window = new CongestionWindow(context.config().maxUncommittedBytes());
         this.largeRequestBytes = context.config().maxUncommittedBytes() / LARGE_REQUEST_DIVISOR;
         this.turns = new TurnQueue(context.loop(), context.config().maxUncommittedBytes() / ROUND_DIVISOR);
         this.startNanos = context.loop().getNanos();
@@ -206,7 +206,7 @@ public final class InputGate {
         int cpuPercent = context.loop().getCpuPercent();
         window.recordInterval((double) latencySumNanos / latencyCount, cpuPercent, intervalNanos, limiting);
         steadyRates.setBaseLatencyNanos(window.getBaseLatencyNanos());
-        if (limiting && SurgeWindow.isLoopFull(cpuPercent)) {
+        if (limiting && CongestionWindow.isLoopFull(cpuPercent)) {
             cpuLimitEndNanos = nowNanos + CPU_LIMIT_MEMORY_NANOS;
         }
     }

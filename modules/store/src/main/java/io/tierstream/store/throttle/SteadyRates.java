@@ -54,7 +54,7 @@ public final class SteadyRates {
         return latestPauseNanos != null && nowNanos - latestPauseNanos < PAUSE_EFFECT_NANOS;
     }
 
-    /** Returns the latest {@linkplain SurgeWindow#getBaseLatencyNanos base latency} of any container, or NaN. */
+    /** Returns the latest {@linkplain CongestionWindow#getBaseLatencyNanos base latency} of any container, or NaN. */
     double getBaseLatencyNanos() {
         return baseLatencyNanos;
     }

@@ -1,4 +1,4 @@
-package io.tierstream.kafka.backend;
+package io.tierstream.kafka.context;
 
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.protocol.model.Generations;
@@ -52,9 +52,9 @@ public final class LeaderEpochs {
 
     /** Serves OffsetForLeaderEpoch, with which a consumer validates its position. */
     public static CompletableFuture<OffsetForLeaderEpochResponseData> findEndOffsets(
-            Backend backend, OffsetForLeaderEpochRequestData request) {
+            TokenContext context, OffsetForLeaderEpochRequestData request) {
         return Futures.collectResults(request.topics().stream()
-                        .map(topic -> findEndOffsets(backend, topic))
+                        .map(topic -> findEndOffsets(context, topic))
                         .toList())
                 .thenApply(topics -> {
                     var response = new OffsetForLeaderEpochResponseData();
@@ -64,8 +64,8 @@ public final class LeaderEpochs {
     }
 
     private static CompletableFuture<OffsetForLeaderTopicResult> findEndOffsets(
-            Backend backend, OffsetForLeaderTopic topic) {
-        return backend.fetchLiveLayout(topic.topic()).handle((layout, error) -> {
+            TokenContext context, OffsetForLeaderTopic topic) {
+        return context.fetchLiveLayout(topic.topic()).handle((layout, error) -> {
             var result = new OffsetForLeaderTopicResult().setTopic(topic.topic());
             for (OffsetForLeaderPartition partition : topic.partitions()) {
                 EpochEndOffset end = error == null

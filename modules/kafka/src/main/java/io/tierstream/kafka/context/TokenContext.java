@@ -1,4 +1,4 @@
-package io.tierstream.kafka.backend;
+package io.tierstream.kafka.context;
 
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.partition.LayoutCache;
@@ -18,7 +18,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** The client state machines of one token on one event loop. The services that they call enforce its rights. */
-public final class Backend {
+public final class TokenContext {
     /** Below the clients' default {@code request.timeout.ms}, so that they receive an error and keep their connection. */
     public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
 
@@ -43,10 +43,10 @@ public final class Backend {
     /** The container that has last confirmed a layout. It is asked first, so that an unavailable one does not delay every request. */
     private int confirmingContainerId = -1;
 
-    /** The state that one part of the listener keeps for a backend. */
+    /** The state that one part of the listener keeps for a token context. */
     public interface Component {
         /** Frees what was not used since the previous call. Returns false if it still needs the clients of a {@code revoked} token. */
-        default boolean sweep(boolean revoked) {
+        default boolean evictIdleState(boolean revoked) {
             return true;
         }
 
@@ -58,7 +58,7 @@ public final class Backend {
         default void close() {}
     }
 
-    Backend(KafkaLoop loop, EdgeSession session, IdleConnectionLimiter.Scope connections) {
+    TokenContext(KafkaLoop loop, EdgeSession session, IdleConnectionLimiter.Scope connections) {
         this.loop = loop;
         this.session = session;
         this.connections = connections;
@@ -160,7 +160,7 @@ public final class Backend {
     }
 
     /** Returns the component of {@code type}, which {@code factory} creates at the first call. */
-    public <T extends Component> T getComponent(Class<T> type, Function<Backend, T> factory) {
+    public <T extends Component> T getComponent(Class<T> type, Function<TokenContext, T> factory) {
         return type.cast(components.computeIfAbsent(type, _ -> factory.apply(this)));
     }
 
@@ -168,11 +168,11 @@ public final class Backend {
         return components.values().stream().anyMatch(Component::closeIdleProducer);
     }
 
-    /** Returns true if the backend has closed, which it does one call after its token was revoked, when its last requests have failed. */
-    boolean sweep() {
+    /** Returns true if the token context has closed, which it does one call after its token was revoked, when its last requests have failed. */
+    boolean evictIdleState() {
         boolean closing = revoked;
         for (Component component : List.copyOf(components.values())) {
-            closing &= component.sweep(revoked);
+            closing &= component.evictIdleState(revoked);
         }
         if (closing) {
             components.values().forEach(Component::close);

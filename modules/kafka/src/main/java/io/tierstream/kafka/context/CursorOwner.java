@@ -1,4 +1,4 @@
-package io.tierstream.kafka.backend;
+package io.tierstream.kafka.context;
 
 /** The positions and the read-ahead of one consumer's connection, which its loop frees when memory is short. */
 public interface CursorOwner {

@@ -1,4 +1,4 @@
-package io.tierstream.kafka.backend;
+package io.tierstream.kafka.context;
 
 import java.util.concurrent.atomic.AtomicLong;
 

@@ -5,7 +5,7 @@ package io.tierstream.store.throttle;
  * commits are nearly as fast as without them, and shrinks once they are slower. So a surge takes the spare throughput of the
  * loop, the network and the disks, and leaves their queues short. Not thread-safe.
  */
-final class SurgeWindow {
+final class CongestionWindow {
     private static final double TOLERATED_DELAY_NANOS = 3e6;
     private static final double TOLERATED_LATENCY_FACTOR = 1.5;
 
@@ -41,7 +41,7 @@ final class SurgeWindow {
     private long floorPeriodNanos;
     private double floorMinLatencyNanos = Double.POSITIVE_INFINITY;
 
-    SurgeWindow(long maxUncommittedBytes) {
+    CongestionWindow(long maxUncommittedBytes) {
         minBytes = maxUncommittedBytes / 256.0;
         initialBytes = maxUncommittedBytes / 32.0;
         maxBytes = maxUncommittedBytes;

@@ -1,4 +1,4 @@
-package io.tierstream.kafka.backend;
+package io.tierstream.kafka.context;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -27,7 +27,7 @@ import org.apache.kafka.common.protocol.Errors;
 public final class KafkaLoop {
     private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long EVICTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** A loop is woken by requests, results and pushes, each of which costs more than converting a batch. */
     private static final long MAX_POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -44,7 +44,7 @@ public final class KafkaLoop {
     private final OperationQueue tableReads;
     private final PauseDetector pauses;
     private final IdleConnectionLimiter idleConnections;
-    private final Map<Long, Backend> backendsByToken = new HashMap<>();
+    private final Map<Long, TokenContext> contextsByToken = new HashMap<>();
     private final Set<CursorOwner> fetchSessions = new LinkedHashSet<>();
     private final ByteBuf scratchBuffer = Unpooled.buffer();
     private Brokers brokers = Brokers.of(new ClusterView("", -1, List.of(), List.of(), List.of()));
@@ -60,7 +60,7 @@ public final class KafkaLoop {
         this.tableReads = new OperationQueue(loop, Errors.COORDINATOR_LOAD_IN_PROGRESS);
         this.pauses = new PauseDetector(loop);
         this.idleConnections = IdleConnectionLimiter.createForListener(loop, config.loopCount());
-        loop.execute(this::sweepBackends);
+        loop.execute(this::evictIdleState);
         loop.execute(this::dropStalledCursors);
     }
 
@@ -99,12 +99,12 @@ public final class KafkaLoop {
 
     /** Limits the concurrent reads of the groups' tables, whose sizes are not known in advance. */
     public <T> CompletableFuture<T> submitTableRead(Supplier<CompletableFuture<T>> read) {
-        return tableReads.submitOperation(loop.getNanos() + Backend.REQUEST_TIMEOUT.toNanos(), read);
+        return tableReads.submitOperation(loop.getNanos() + TokenContext.REQUEST_TIMEOUT.toNanos(), read);
     }
 
     /** Makes space for a producer by closing one that has no batch in flight. Returns false if there is none. */
     public boolean closeIdleProducer() {
-        return backendsByToken.values().stream().anyMatch(Backend::closeIdleProducer);
+        return contextsByToken.values().stream().anyMatch(TokenContext::closeIdleProducer);
     }
 
     /** Makes space for a position by dropping those that no fetch is waiting for, least recently served consumer first. */
@@ -127,15 +127,15 @@ public final class KafkaLoop {
 
     public void setView(ClusterView view) {
         brokers = Brokers.of(view);
-        backendsByToken
+        contextsByToken
                 .values()
-                .forEach(backend -> backend.getCluster().getViewTracker().offerView(view));
+                .forEach(context -> context.getCluster().getViewTracker().offerView(view));
     }
 
     /** Returns the clients that act with the rights of {@code session}. */
-    public Backend getBackend(EdgeSession session) {
-        return backendsByToken.computeIfAbsent(
-                session.getTokenId(), _ -> new Backend(this, session, idleConnections.createScope()));
+    public TokenContext getTokenContext(EdgeSession session) {
+        return contextsByToken.computeIfAbsent(
+                session.getTokenId(), _ -> new TokenContext(this, session, idleConnections.createScope()));
     }
 
     /** Over the node's limit, consumers other than {@code receiver} lose their read-ahead, least recently served first. */
@@ -165,9 +165,9 @@ public final class KafkaLoop {
         loop.schedule(STALL_CHECK_INTERVAL_NANOS, this::dropStalledCursors);
     }
 
-    private void sweepBackends() {
-        backendsByToken.values().removeIf(Backend::sweep);
+    private void evictIdleState() {
+        contextsByToken.values().removeIf(TokenContext::evictIdleState);
         fetchSessions.forEach(CursorOwner::dropIdleCursors);
-        loop.schedule(SWEEP_INTERVAL_NANOS, this::sweepBackends);
+        loop.schedule(EVICTION_INTERVAL_NANOS, this::evictIdleState);
     }
 }

@@ -1,4 +1,4 @@
-package io.tierstream.kafka.backend;
+package io.tierstream.kafka.context;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -31,7 +31,7 @@ public final class OperationQueue {
                 _ -> deadlineNanos - loop.getNanos() > 0
                         ? operation.get()
                         : failedFuture(deadlineError.exception(
-                                "the operation did not start within " + Backend.REQUEST_TIMEOUT)),
+                                "the operation did not start within " + TokenContext.REQUEST_TIMEOUT)),
                 loop);
         latestOperations[index] = result.handle((_, _) -> true);
         return result;

@@ -1,4 +1,4 @@
-package io.tierstream.kafka.backend;
+package io.tierstream.kafka.context;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,7 +32,7 @@ class ProduceMemoryTest {
     void failsARequestThatWaitsAtTheLimitUntilItsTimeout() {
         assertThat(produceBytes("throttled", LIMIT_BYTES)).isCompleted();
         CompletableFuture<Void> waiting = produceBytes("other", 1);
-        world.runFor(Backend.REQUEST_TIMEOUT.plusSeconds(1));
+        world.runFor(TokenContext.REQUEST_TIMEOUT.plusSeconds(1));
         assertThat(waiting.exceptionNow()).hasMessageContaining("topic='other' has waited 15 s");
 
         memory.addBytes("throttled", -LIMIT_BYTES);

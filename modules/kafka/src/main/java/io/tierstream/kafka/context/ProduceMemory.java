@@ -1,4 +1,4 @@
-package io.tierstream.kafka.backend;
+package io.tierstream.kafka.context;
 
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Timer;
@@ -34,12 +34,12 @@ public final class ProduceMemory {
         WaitingRequest(String topic, BooleanSupplier expirable) {
             this.topic = topic;
             this.expirable = expirable;
-            this.timeout = loop.schedule(Backend.REQUEST_TIMEOUT.toNanos(), this::handleTimeout);
+            this.timeout = loop.schedule(TokenContext.REQUEST_TIMEOUT.toNanos(), this::handleTimeout);
         }
 
         private void handleTimeout() {
             if (!expirable.getAsBoolean()) {
-                timeout = loop.schedule(Backend.REQUEST_TIMEOUT.toNanos(), this::handleTimeout);
+                timeout = loop.schedule(TokenContext.REQUEST_TIMEOUT.toNanos(), this::handleTimeout);
                 return;
             }
             waitingByTopic.computeIfPresent(topic, (_, requests) -> {
@@ -48,7 +48,7 @@ public final class ProduceMemory {
             });
             admission.completeExceptionally(Errors.REQUEST_TIMED_OUT.exception(
                     "a produce request for topic='%s' has waited %d s behind %d unacknowledged bytes"
-                            .formatted(topic, Backend.REQUEST_TIMEOUT.toSeconds(), usedBytes)));
+                            .formatted(topic, TokenContext.REQUEST_TIMEOUT.toSeconds(), usedBytes)));
         }
     }
 
@@ -59,7 +59,7 @@ public final class ProduceMemory {
 
     /**
      * Returns a future that completes when a request for {@code topic} may be decoded, or fails after {@link
-     * Backend#REQUEST_TIMEOUT}. Its dependent action calls {@link #addBytes} before it returns.
+     * TokenContext#REQUEST_TIMEOUT}. Its dependent action calls {@link #addBytes} before it returns.
      *
      * @param expirable is checked at each timeout. While it is false, the request keeps its position in the queue.
      */

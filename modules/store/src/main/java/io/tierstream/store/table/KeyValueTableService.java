@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * @param restorePending whether tables, or the topics that they name, may yet be restored. A Kafka consumer would take
  *     their absence for "no offset", so only the query for monitoring is answered.
  */
-public record TableService(ContainerContext context, boolean restorePending) {
-    private static final Logger LOGGER = LoggerFactory.getLogger(TableService.class);
+public record KeyValueTableService(ContainerContext context, boolean restorePending) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(KeyValueTableService.class);
 
     /** Every checkpoint repeats the tables. */
     private static final long MAX_CONTAINER_BYTES = 32 << 20;

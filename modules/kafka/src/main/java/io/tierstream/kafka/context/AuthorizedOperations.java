@@ -1,4 +1,4 @@
-package io.tierstream.kafka.backend;
+package io.tierstream.kafka.context;
 
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.TokenInfo;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class SurgeWindowTest {
+class CongestionWindowTest {
     private static final long INTERVAL_NANOS = 50_000_000;
 
-    private final SurgeWindow window = new SurgeWindow(16 << 20);
+    private final CongestionWindow window = new CongestionWindow(16 << 20);
 
     @Test
     void growsToContainerLimitOnLongIdleLink() {

@@ -42,7 +42,7 @@ import java.util.stream.Collectors;
  * read twice. Only the index searches and the commit are exclusive, so that a hung bucket delays no index flush. Retention
  * continues during the reads, and skips the stream only during the upload, which avoids a hung bucket.
  */
-final class Compactor {
+final class ChunkCompactor {
     /** What one read request counts as, against the rate limit. */
     private static final long MIN_SLICE_COST_BYTES = 8 << 10;
 
@@ -90,7 +90,7 @@ final class Compactor {
         private static final long serialVersionUID = 1;
     }
 
-    Compactor(CatalogContext context, IndexUpdater updater) {
+    ChunkCompactor(CatalogContext context, IndexUpdater updater) {
         this.context = context;
         this.updater = updater;
         this.config = context.getConfig();
@@ -194,7 +194,7 @@ final class Compactor {
                         IndexRange.ofStream(streamId),
                         createUncompactedFilter(stream, SliceEntry.FINAL - 1).and(bounds::overlapsSummary),
                         Collectors.filtering(
-                                createLiveSegmentFilter(stream).and(Compactor::isShared),
+                                createLiveSegmentFilter(stream).and(ChunkCompactor::isShared),
                                 Collectors.toMap(
                                         SliceEntry::segmentId, SharedRange::ofSlice, SharedRange::combineWith)));
         return search.whenComplete(

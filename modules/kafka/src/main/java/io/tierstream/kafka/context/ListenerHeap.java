@@ -1,4 +1,4 @@
-package io.tierstream.kafka.backend;
+package io.tierstream.kafka.context;
 
 /**
  * The listener's shares of the heap. Each kind of state has its own, so that it cannot take the memory of the others.
