@@ -2,6 +2,7 @@ package io.tierstream.checker;
 
 import io.tierstream.checker.check.HistoryChecker;
 import io.tierstream.checker.check.Violation;
+import io.tierstream.checker.cluster.BulkLoad;
 import io.tierstream.checker.cluster.Endpoints;
 import io.tierstream.checker.cluster.Fault;
 import io.tierstream.checker.cluster.FaultInjector;
@@ -50,6 +51,15 @@ public final class CheckPromisesCommand implements Callable<Integer> {
     @Option(names = "--rate", description = "The mean events per second of all writers.")
     private int eventsPerSecond = 10_000;
 
+    @Option(
+            names = "--bulk-rate",
+            description =
+                    "The telemetry events per second that `bench ingest` also sends to the local cluster, and verifies.")
+    private int bulkEventsPerSecond;
+
+    @Option(names = "--rounds", description = "End the faults early, once each kind has been injected this often.")
+    private int maxRoundCount = Integer.MAX_VALUE;
+
     @Option(names = "--seed", description = "Fixes the faults, but not their timing relative to the cluster.")
     private long seed = new Random().nextInt(Integer.MAX_VALUE);
 
@@ -71,6 +81,9 @@ public final class CheckPromisesCommand implements Callable<Integer> {
             names = "--base-port",
             description = "The local cluster uses ten ports for each node and a spare, from this one.")
     private int basePort = 8000;
+
+    @Option(names = "--dir", description = "The parent of the local cluster's directory.")
+    private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
     @Option(names = "--set", description = "A setting of the local nodes. An empty value selects the default.")
     private Map<String, String> settings = new TreeMap<>();
@@ -103,6 +116,12 @@ public final class CheckPromisesCommand implements Callable<Integer> {
                     durationSeconds, eventsPerSecond, progressSeconds, nodeCount);
             return CommandLine.ExitCode.USAGE;
         }
+        if (maxRoundCount < 1 || bulkEventsPerSecond < 0 || (bulkEventsPerSecond > 0 && endpoints != null)) {
+            System.err.printf(
+                    "--rounds=%d must be positive, and --bulk-rate=%d at least 0, or 0 with --endpoints%n",
+                    maxRoundCount, bulkEventsPerSecond);
+            return CommandLine.ExitCode.USAGE;
+        }
         if (!Launcher.isInstalled("kcat")) {
             System.err.println("kcat is not on PATH; install the package kcat");
             return CommandLine.ExitCode.USAGE;
@@ -116,10 +135,10 @@ public final class CheckPromisesCommand implements Callable<Integer> {
             workload.finishClients();
             return checkHistory();
         }
-        Path directory = Files.createTempDirectory("check-promises");
+        Path directory = Files.createTempDirectory(parentDirectory.toAbsolutePath(), "check-promises");
         System.out.println("directory, kept after a violation: " + directory);
         try (var cluster = new LocalCluster(directory, basePort, nodeCount, isSecure, settings, history)) {
-            runLocalCluster(cluster);
+            runLocalCluster(cluster, directory);
         } catch (TierstreamException exception) {
             history.recordObservation(Promise.PROGRESS, "administration of a healthy cluster", "success", exception);
         }
@@ -130,7 +149,7 @@ public final class CheckPromisesCommand implements Callable<Integer> {
         return exitStatus;
     }
 
-    private void runLocalCluster(LocalCluster cluster) throws IOException {
+    private void runLocalCluster(LocalCluster cluster, Path directory) throws IOException {
         Duration progressTimeout = Duration.ofSeconds(progressSeconds);
         var injector = new FaultInjector(cluster, history, seed, progressTimeout);
         if (faults.stream().anyMatch(MOUNTING_FAULTS::contains) && !cluster.mountDisks()) {
@@ -149,8 +168,13 @@ public final class CheckPromisesCommand implements Callable<Integer> {
         }
         Workload workload = startWorkload(cluster.getNativeEndpoints(), cluster.findCredentials());
         workload.startSqlClients(cluster.getObjectDirectory());
-        if (!injector.injectFaults(faults, Duration.ofSeconds(durationSeconds), workload::hasAppendedSince)
-                || !injector.verifyWithSlowObjectStore(workload::finishClients)) {
+        Duration duration = Duration.ofSeconds(durationSeconds);
+        BulkLoad bulkLoad = bulkEventsPerSecond == 0
+                ? null
+                : new BulkLoad(cluster, history, directory, seed, bulkEventsPerSecond, duration);
+        if (!injector.injectFaults(faults, duration, maxRoundCount, workload::hasAppendedSince)
+                || !injector.verifyWithSlowObjectStore(workload::finishClients)
+                || (bulkLoad != null && !bulkLoad.finishLoad(duration.plus(progressTimeout)))) {
             return;
         }
         cluster.blockUploadsOfOneNode();

@@ -56,7 +56,7 @@ final class ReadChecker {
             }
         }
         reportGroupRepetitions();
-        if (read.getKind() != ReadHistory.Kind.KEY_ORDERED) {
+        if (read.getKind() != ReadHistory.Kind.KEY_ORDERED && read.getKind() != ReadHistory.Kind.LATEST) {
             successions.forEach(this::checkSuccession);
         }
     }
@@ -134,10 +134,12 @@ final class ReadChecker {
         Promise promise = switch (read.getKind()) {
             case FINAL -> Promise.DURABILITY;
             case GROUP -> Promise.GROUP_DELIVERY;
-            case READER, KEY_ORDERED -> Promise.COMPLETE_READ;
+            case READER, KEY_ORDERED, LATEST -> Promise.COMPLETE_READ;
         };
         int requiredIndex = bounds.findFirstRequiredIndex(key);
-        if (!runs.isEmpty() && runs.getFirst().startIndex() > requiredIndex) {
+        if (read.getKind() != ReadHistory.Kind.LATEST
+                && !runs.isEmpty()
+                && runs.getFirst().startIndex() > requiredIndex) {
             addViolation(
                     promise,
                     "started at index=%d, after %s"

@@ -46,13 +46,15 @@ public final class FaultInjector {
     }
 
     /**
-     * Injects shuffled rounds of {@code faults} for {@code duration}. Returns false if the cluster fails to recover.
+     * Injects shuffled rounds of {@code faults} for {@code duration}, or until {@code maxRoundCount} have ended. Returns false if
+     * the cluster fails to recover.
      *
      * @param hasAppendedSince tests whether events that were sent after a time have been acknowledged
      */
-    public boolean injectFaults(List<Fault> faults, Duration duration, LongPredicate hasAppendedSince) {
+    public boolean injectFaults(
+            List<Fault> faults, Duration duration, int maxRoundCount, LongPredicate hasAppendedSince) {
         try {
-            return injectRounds(faults, duration, hasAppendedSince);
+            return injectRounds(faults, duration, (long) maxRoundCount * faults.size(), hasAppendedSince);
         } finally {
             List<String> skippedNames = faults.stream()
                     .map(fault -> fault.name().toLowerCase(Locale.ROOT))
@@ -72,10 +74,11 @@ public final class FaultInjector {
         return hasFinished;
     }
 
-    private boolean injectRounds(List<Fault> faults, Duration duration, LongPredicate hasAppendedSince) {
+    private boolean injectRounds(
+            List<Fault> faults, Duration duration, long maxFaultCount, LongPredicate hasAppendedSince) {
         long endMicros = RunClock.getMicrosAfter(duration);
         List<Fault> remainingFaults = new ArrayList<>();
-        while (RunClock.getMicros() < endMicros) {
+        for (long faultCount = 0; faultCount < maxFaultCount && RunClock.getMicros() < endMicros; faultCount++) {
             if (remainingFaults.isEmpty()) {
                 remainingFaults.addAll(faults);
                 Collections.shuffle(remainingFaults, random);

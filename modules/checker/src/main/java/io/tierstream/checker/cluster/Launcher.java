@@ -35,6 +35,18 @@ public final class Launcher {
         return new ProcessBuilder(command);
     }
 
+    static ProcessBuilder createClientBuilder(
+            String endpoints, @Nullable Credentials credentials, List<String> arguments) {
+        ProcessBuilder builder = createBuilder(arguments);
+        builder.environment().put("TIERSTREAM_ENDPOINTS", endpoints);
+        builder.environment().putAll(Security.getCommandEnvironment(credentials));
+        String hostsFile = System.getProperty(HOSTS_FILE_PROPERTY);
+        if (hostsFile != null) {
+            setHostsFile(builder, hostsFile);
+        }
+        return builder;
+    }
+
     /** Runs a client command until it exits. */
     public static Result runCommand(
             String endpoints, @Nullable Credentials credentials, List<String> arguments, byte[] input) {
@@ -42,15 +54,9 @@ public final class Launcher {
             Path inputFile = Files.write(Files.createTempFile("check-promises", ".input"), input);
             Path errorFile = Files.createTempFile("check-promises", ".error");
             try {
-                ProcessBuilder builder = createBuilder(arguments)
+                ProcessBuilder builder = createClientBuilder(endpoints, credentials, arguments)
                         .redirectInput(inputFile.toFile())
                         .redirectError(errorFile.toFile());
-                builder.environment().put("TIERSTREAM_ENDPOINTS", endpoints);
-                builder.environment().putAll(Security.getCommandEnvironment(credentials));
-                String hostsFile = System.getProperty(HOSTS_FILE_PROPERTY);
-                if (hostsFile != null) {
-                    setHostsFile(builder, hostsFile);
-                }
                 Process process = builder.start();
                 String output = new String(process.getInputStream().readAllBytes(), UTF_8);
                 return new Result(process.onExit().join().exitValue(), output, Files.readString(errorFile));

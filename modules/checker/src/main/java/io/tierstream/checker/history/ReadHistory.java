@@ -19,6 +19,8 @@ public final class ReadHistory {
         FINAL,
         /** A query, which orders events only within a key. */
         KEY_ORDERED,
+        /** A lookup, which has only the last event of each key. */
+        LATEST,
         /** A reader group or a Kafka consumer group. */
         GROUP
     }

@@ -38,6 +38,9 @@ final class EventSource {
     /** The null and the empty key. They belong to the first source of a stream that has full metadata. */
     static final List<String> SPECIAL_KEYS = List.of(EventCodec.NULL_TEXT, "");
 
+    /** Starts every other key. */
+    static final String COMMON_KEY_PREFIX = "region-";
+
     /** With the length of its value, this exceeds the mean stored size of an event. */
     private static final int MAX_OVERHEAD_BYTES = 64;
 
@@ -79,7 +82,7 @@ final class EventSource {
     }
 
     private static String getRegionPrefix(long region) {
-        return "region-" + region + "/";
+        return COMMON_KEY_PREFIX + region + "/";
     }
 
     private static String chooseTruck(Random random) {

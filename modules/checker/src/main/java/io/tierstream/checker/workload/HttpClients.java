@@ -104,6 +104,27 @@ final class HttpClients {
         }
     }
 
+    static List<Delivery> fetchLatestEvents(ClientContext context, Selection selection) {
+        Map<String, String> parameters = JsonLines.encodeSelection(selection);
+        parameters.put("latest", "true");
+        HttpURLConnection connection = createConnection(context, parameters);
+        try (var lines = new BufferedReader(new InputStreamReader(openResponse(connection), UTF_8))) {
+            List<Delivery> deliveries = new ArrayList<>();
+            for (String text : lines.readAllLines()) {
+                JsonNode line = JsonLines.parseLine(text);
+                if (line.has("error")) {
+                    throw createError(line);
+                }
+                deliveries.add(JsonLines.decodeDelivery(context.getStreamName(), line));
+            }
+            return deliveries;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        } finally {
+            connection.disconnect();
+        }
+    }
+
     /** Records events when a cut follows them, because a read from the last cut repeats the others. */
     private static void recordLines(
             ClientContext context, BufferedReader lines, ReadHistory read, Consumer<String> cutConsumer)

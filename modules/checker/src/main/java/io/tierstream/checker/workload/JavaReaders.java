@@ -6,13 +6,17 @@ import io.tierstream.checker.history.ReadHistory;
 import io.tierstream.checker.history.RunClock;
 import io.tierstream.checker.history.Selection;
 import io.tierstream.client.Event;
+import io.tierstream.client.EventCursor;
 import io.tierstream.client.EventReader;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.ResumableReader;
 import io.tierstream.protocol.model.TierstreamException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads through the Java client. Readers are closed at random times, and continued from the text of their cut. */
 final class JavaReaders {
@@ -179,16 +183,50 @@ final class JavaReaders {
         }
     }
 
-    /** Polls once, and records the events. */
+    /** Polls once, for a list or a cursor, and records the events. */
     static List<Delivery> pollEvents(ClientContext context, EventReader reader, ReadHistory read) {
         long requestMicros = RunClock.getMicros();
-        List<Event> events = reader.poll(POLL_TIMEOUT);
+        List<Event> events = context.random().nextBoolean()
+                ? reader.poll(POLL_TIMEOUT)
+                : copyEvents(reader.pollCursor(POLL_TIMEOUT));
         Interval poll = RunClock.getIntervalSince(requestMicros);
         List<Delivery> deliveries = events.stream()
                 .map(event -> EventCodec.decodeDelivery(context.getStreamName(), event))
                 .toList();
         deliveries.forEach(delivery -> read.recordDelivery(delivery, poll));
         return deliveries;
+    }
+
+    /** Takes every second event from the cursor's buffers and times, and the others only from {@code toEvent}. */
+    private static List<Event> copyEvents(EventCursor cursor) {
+        List<Event> events = new ArrayList<>();
+        while (cursor.advance()) {
+            if (events.size() % 2 == 0) {
+                byte[] key = copyBytes(cursor.getKey());
+                byte[] value = copyBytes(cursor.getValue());
+                Event event = cursor.toEvent();
+                events.add(new Event(
+                        key,
+                        value,
+                        event.headers(),
+                        cursor.getEventTimeMicros(),
+                        cursor.getAppendTimeMicros(),
+                        event.segmentId(),
+                        event.offset()));
+            } else {
+                events.add(cursor.toEvent());
+            }
+        }
+        return events;
+    }
+
+    private static byte @Nullable [] copyBytes(@Nullable ByteBuffer buffer) {
+        if (buffer == null) {
+            return null;
+        }
+        byte[] bytes = new byte[buffer.remaining()];
+        buffer.get(bytes);
+        return bytes;
     }
 
     private static ReaderOptions addFilters(ReaderOptions options, Selection selection) {

@@ -1,5 +1,6 @@
 package io.tierstream.checker.workload;
 
+import io.tierstream.checker.cluster.Endpoints;
 import io.tierstream.checker.cluster.Security;
 import io.tierstream.checker.history.Delivery;
 import io.tierstream.checker.history.Position;
@@ -7,8 +8,10 @@ import io.tierstream.checker.history.Promise;
 import io.tierstream.checker.history.ReadHistory;
 import io.tierstream.checker.history.RunClock;
 import io.tierstream.checker.history.Selection;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Generations;
+import io.tierstream.protocol.model.PrefixTopic;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,11 +35,18 @@ final class KafkaClients {
     static final int MAX_REQUEST_BYTES = 2 << 20;
     static final List<String> COMPRESSION_TYPES = List.of("none", "gzip", "snappy", "lz4", "zstd");
 
+    private static final String TOPIC_KEY_PREFIX = EventSource.COMMON_KEY_PREFIX + "3/";
+
     private KafkaClients() {}
+
+    /** Returns the prefix topic that each ordered stream has. */
+    static PrefixTopic getPrefixTopic(String streamName) {
+        return new PrefixTopic(streamName + ".region", Bytes.ofUtf8(TOPIC_KEY_PREFIX));
+    }
 
     /** Runs an idempotent producer. It retries without limit, because Kafka permits a gap after an expired batch. */
     static void runProducer(ClientContext context, double eventsPerSecond) {
-        Map<String, Object> settings = createSettings(context);
+        Map<String, Object> settings = createSettings(context.endpoints());
         settings.put("enable.idempotence", true);
         settings.put("compression.type", context.chooseElement(COMPRESSION_TYPES));
         settings.put("max.request.size", MAX_REQUEST_BYTES);
@@ -55,7 +65,7 @@ final class KafkaClients {
      * a time, and continues with new keys after a failure, so that no key has a gap.
      */
     static void runExpiringProducer(ClientContext context) {
-        Map<String, Object> settings = createSettings(context);
+        Map<String, Object> settings = createSettings(context.endpoints());
         settings.put("enable.idempotence", true);
         settings.put("max.request.size", MAX_REQUEST_BYTES);
         settings.put("request.timeout.ms", 500);
@@ -146,19 +156,31 @@ final class KafkaClients {
 
     /** Reads up to the latest offsets, from the earliest ones or from the latest ones of a second before. */
     static ReadHistory readToLatestOffsets(ClientContext context, boolean isFromTail) {
-        return readToLatestOffsets(context, isFromTail, 0);
+        return readToLatestOffsets(context, isFromTail ? Selection.ALL.withFromTail() : Selection.ALL, 0);
+    }
+
+    /** Does {@link #readToLatestOffsets} on the prefix topic. The stream must have one partition, so that both number it equally. */
+    static void readPrefixTopic(ClientContext context, boolean isFromTail) {
+        Selection selection = Selection.ALL.withKeys(TOPIC_KEY_PREFIX, false);
+        readToLatestOffsets(context, isFromTail ? selection.withFromTail() : selection, 0);
     }
 
     /** Reads a stream that has been restored once. Each partition skips the same number of offsets, which depends on {@code clusterId}. */
     static ReadHistory readRestoredPartitions(ClientContext context, String clusterId) {
         long clusterHash = (Generations.computeFirstSegmentId(1, clusterId) >> 24) & 0xFFFF;
-        return readToLatestOffsets(context, false, (1L << 47) + (clusterHash << 30));
+        return readToLatestOffsets(context, Selection.ALL, (1L << 47) + (clusterHash << 30));
     }
 
-    private static ReadHistory readToLatestOffsets(ClientContext context, boolean isFromTail, long skippedOffsetCount) {
-        var attempt = new ReadAttempt(context, isFromTail ? Selection.ALL.withFromTail() : Selection.ALL);
+    private static ReadHistory readToLatestOffsets(
+            ClientContext context, Selection selection, long skippedOffsetCount) {
+        var attempt = new ReadAttempt(context, selection);
+        boolean isFromTail = selection.isFromTail();
+        boolean hasAllKeys = selection.keyText().isEmpty();
+        String topicName = hasAllKeys
+                ? context.getStreamName()
+                : getPrefixTopic(context.getStreamName()).name();
         try (var consumer = createConsumer(context, Map.of("auto.offset.reset", "none"))) {
-            List<TopicPartition> partitions = consumer.partitionsFor(context.getStreamName()).stream()
+            List<TopicPartition> partitions = consumer.partitionsFor(topicName).stream()
                     .map(partition -> new TopicPartition(partition.topic(), partition.partition()))
                     .toList();
             consumer.assign(partitions);
@@ -171,16 +193,18 @@ final class KafkaClients {
             requestMicros = RunClock.getMicros();
             Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
             pollToOffsets(context, consumer, read, endOffsets);
-            context.history()
-                    .recordObservation(
-                            Promise.SAME_POSITION,
-                            "record count from offsets=%s to offsets=%s".formatted(startOffsets, endOffsets),
-                            partitions.stream()
-                                    .mapToLong(partition -> endOffsets.getOrDefault(partition, 0L)
-                                            - startOffsets.getOrDefault(partition, 0L)
-                                            - skippedOffsetCount)
-                                    .sum(),
-                            read.getDeliveryCount());
+            if (hasAllKeys) {
+                context.history()
+                        .recordObservation(
+                                Promise.SAME_POSITION,
+                                "record count from offsets=%s to offsets=%s".formatted(startOffsets, endOffsets),
+                                partitions.stream()
+                                        .mapToLong(partition -> endOffsets.getOrDefault(partition, 0L)
+                                                - startOffsets.getOrDefault(partition, 0L)
+                                                - skippedOffsetCount)
+                                        .sum(),
+                                read.getDeliveryCount());
+            }
             read.recordEnd(RunClock.getIntervalSince(requestMicros));
             return read;
         } catch (RequestException exception) {
@@ -207,17 +231,16 @@ final class KafkaClients {
         }
     }
 
-    private static Map<String, Object> createSettings(ClientContext context) {
-        Map<String, Object> settings =
-                new HashMap<>(Security.getKafkaSettings(context.endpoints().credentials()));
-        settings.put("bootstrap.servers", context.endpoints().kafkaEndpoints());
+    static Map<String, Object> createSettings(Endpoints endpoints) {
+        Map<String, Object> settings = new HashMap<>(Security.getKafkaSettings(endpoints.credentials()));
+        settings.put("bootstrap.servers", endpoints.kafkaEndpoints());
         settings.put("request.timeout.ms", REQUEST_TIMEOUT_MILLIS);
         return settings;
     }
 
     private static KafkaConsumer<byte[], byte[]> createConsumer(
             ClientContext context, Map<String, Object> extraSettings) {
-        Map<String, Object> settings = createSettings(context);
+        Map<String, Object> settings = createSettings(context.endpoints());
         settings.putAll(extraSettings);
         settings.put("enable.auto.commit", false);
         return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());

@@ -4,12 +4,14 @@ import io.tierstream.checker.cluster.LocalCluster;
 import io.tierstream.checker.history.Delivery;
 import io.tierstream.checker.history.Interval;
 import io.tierstream.checker.history.Position;
+import io.tierstream.checker.history.Promise;
 import io.tierstream.checker.history.ReadHistory;
 import io.tierstream.checker.history.RunClock;
 import io.tierstream.checker.history.Selection;
 import io.tierstream.client.Admin;
 import io.tierstream.client.EventWriter;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.DeclaredColumn;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -20,9 +22,12 @@ import java.util.Objects;
 
 /** Flushes a stream, and queries its SQL view with DuckDB, which reads the bucket's files without any node. */
 final class SqlClient {
+    /** The index of an event, which its value has. */
+    static final DeclaredColumn INDEX_COLUMN = DeclaredColumn.parseDeclaration("key_index:long=/i");
+
     private static final String COLUMNS = """
             decode(key), value_bytes, segment_id, event_offset, epoch_us(append_time), epoch_us(event_time),
-                headers[1].name, decode(headers[1].value)""";
+                headers[1].name, decode(headers[1].value), decode_status.key_index, key_index""";
 
     private SqlClient() {}
 
@@ -52,13 +57,26 @@ final class SqlClient {
                 ReadHistory read =
                         context.stream().addRead(context.name(), ReadHistory.Kind.KEY_ORDERED, selection, listing);
                 while (rows.next()) {
-                    read.recordDelivery(decodeRow(context.getStreamName(), rows), listing);
+                    Delivery delivery = decodeRow(context.getStreamName(), rows);
+                    read.recordDelivery(delivery, listing);
+                    checkIndexColumn(context, rows, delivery);
                 }
                 read.recordEnd(new Interval(flushMicros, listing.responseMicros()));
             }
         } catch (SQLException exception) {
             boolean mayBeDeleted = RunClock.getMicrosAfter(LocalCluster.DELETION_DELAY.negated()) > requestMicros;
             throw new RequestException("SQL_ERROR", mayBeDeleted, exception.toString());
+        }
+    }
+
+    /** A row that awaits the compaction of a shared chunk has no status. */
+    private static void checkIndexColumn(ClientContext context, ResultSet row, Delivery delivery) throws SQLException {
+        byte[] value = row.getBytes(2);
+        String expected =
+                value == null ? "absent null" : value.length == 0 ? "invalid_json null" : "ok " + delivery.index();
+        String actual = row.getString(9) + " " + row.getString(10);
+        if (row.getString(9) != null && !actual.equals(expected)) {
+            context.history().recordObservation(Promise.SAME_BYTES, "declared column of " + delivery, expected, actual);
         }
     }
 

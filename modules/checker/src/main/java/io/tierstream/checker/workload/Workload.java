@@ -79,7 +79,7 @@ public final class Workload {
         expiries = new ClientThreads(history, clients, random);
         long targetBytesPerSecond = 15L * eventsPerSecond;
         var config = new StreamConfig(Routing.ORDERED, targetBytesPerSecond, 0, Priority.NORMAL);
-        ordered = createStream("ordered", config);
+        ordered = createStream("ordered", config.withColumns(List.of(SqlClient.INDEX_COLUMN), Storage.ROWS));
         hashed = createStream(
                 "hashed" + EventCodec.REGULAR_STREAM_SUFFIX,
                 new StreamConfig(Routing.HASHED, targetBytesPerSecond, 0, Priority.HIGH)
@@ -88,15 +88,20 @@ public final class Workload {
                 "partitioned" + EventCodec.REGULAR_STREAM_SUFFIX, StreamConfig.DEFAULT.withPartitions(PARTITION_COUNT));
         truncated = createStream(
                 "truncated" + EventCodec.REGULAR_STREAM_SUFFIX,
-                new StreamConfig(Routing.ORDERED, targetBytesPerSecond, 0, Priority.LOW));
+                new StreamConfig(Routing.ORDERED, targetBytesPerSecond, 0, Priority.LOW)
+                        .withColumns(List.of(SqlClient.INDEX_COLUMN), Storage.ROWS));
         retained = createStream("retained", config.withRetention(RETENTION.toMillis(), 0));
         sized = createStream(
                 "sized", StreamConfig.DEFAULT.withPartitions(PARTITION_COUNT).withRetention(0, 750L * eventsPerSecond));
     }
 
     private StreamHistory createStream(String suffix, StreamConfig config) {
-        TopicOptions topic =
-                config.routing() == Routing.HASHED ? TopicOptions.ofPartitionCount(2) : TopicOptions.DEFAULT;
+        TopicOptions topic = switch (config.routing()) {
+            case ORDERED ->
+                TopicOptions.DEFAULT.withPrefixTopics(List.of(KafkaClients.getPrefixTopic(namePrefix + suffix)));
+            case HASHED -> TopicOptions.ofPartitionCount(2);
+            case PARTITIONED -> TopicOptions.DEFAULT;
+        };
         clients.getAdmin().createStream(namePrefix + suffix, config, List.of(), topic);
         return history.addStream(
                 namePrefix + suffix,
@@ -128,6 +133,12 @@ public final class Workload {
             load.startLoop("move", Right.ADMIN, stream, 2_000, AdminClients::movePartition);
         }
         load.startLoop("truncate", Right.ADMIN, truncated, 3_000, AdminClients::truncateStream);
+        load.startLoop(
+                "delete-records",
+                Right.ADMIN,
+                truncated,
+                5_000,
+                context -> KafkaDeletions.deleteRecords(context, endpoints));
         for (StreamHistory stream : List.of(retained, sized)) {
             expiries.startLoop("retention", Right.READ, stream, 2_000, AdminClients::awaitRetention);
         }
@@ -246,6 +257,7 @@ public final class Workload {
                     stream,
                     stream.equals(ordered) ? 200 : 1_000,
                     JavaReaders::readRandomSelection);
+            load.startLoop("latest-reader", Right.READ, stream, 500, LatestReaders::lookUpRandomKeys);
         }
         for (StreamHistory stream : List.of(ordered, truncated)) {
             load.startLoop(
@@ -255,6 +267,12 @@ public final class Workload {
                     500,
                     context -> context.runWithNewClient(JavaReaders::readRandomSelection));
             load.startLoop("http-reader", Right.READ, stream, 700, HttpClients::readRandomSelection);
+            load.startLoop(
+                    "prefix-topic-reader",
+                    Right.READ,
+                    stream,
+                    2_000,
+                    context -> KafkaClients.readPrefixTopic(context, !stream.canExpire()));
         }
         load.startLoop(
                 "start-reader",
@@ -336,6 +354,7 @@ public final class Workload {
                 JavaReaders.readWholeStream(context);
                 clients.getAdmin().flushStream(stream.getName());
                 JavaReaders.readWholeStream(context);
+                LatestReaders.lookUpKeys(context, LatestReaders.ALL_REGIONS);
                 AdminClients.recordTotals(context);
             });
         }
@@ -346,6 +365,11 @@ public final class Workload {
                     stream,
                     context -> KafkaClients.readToLatestOffsets(context, false));
         }
+        readers.startOperation(
+                "final-prefix-topic-reader",
+                Right.READ,
+                ordered,
+                context -> KafkaClients.readPrefixTopic(context, false));
         boolean haveReadersFinished = readers.stopThreads(progressTimeout);
         history.setFinalReadsPending(!haveReadersFinished);
         return haveReadersFinished && haveFollowersFinished;
@@ -408,11 +432,11 @@ public final class Workload {
                 Long completeMicros = completeMicrosByName.get(stream.getName());
 
                 if (completeMicros != null) {
-                    readers.startOperation(
-                            "restored-reader",
-                            Right.READ,
-                            stream,
-                            context -> JavaReaders.readRestoredStream(context, flush, completeMicros));
+                    readers.startOperation("restored-reader", Right.READ, stream, context -> {
+                        JavaReaders.readRestoredStream(context, flush, completeMicros);
+                        LatestReaders.lookUpKeys(context, LatestReaders.ALL_REGIONS)
+                                .recordEnd(flush);
+                    });
                 }
             }
             String clusterId = newClients.getAdmin().getClusterStatus().view().clusterId();

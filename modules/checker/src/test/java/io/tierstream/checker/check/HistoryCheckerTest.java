@@ -98,6 +98,25 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void detectsAStaleOrMissingLatestEvent() {
+        addRead(ReadHistory.Kind.LATEST, Selection.ALL, AFTER_APPENDS, 3);
+        addRead(ReadHistory.Kind.LATEST, Selection.ALL, new Interval(305, 320), 2);
+        assertViolations();
+        addRead(ReadHistory.Kind.LATEST, Selection.ALL, AFTER_APPENDS, 2);
+        addRead(ReadHistory.Kind.LATEST, Selection.ALL, AFTER_APPENDS);
+        assertViolations(Promise.COMPLETE_READ, Promise.COMPLETE_READ);
+    }
+
+    @Test
+    void detectsAnExpiredLatestEvent() {
+        stream.recordTruncation(400, new Interval(500, 510));
+        addRead(ReadHistory.Kind.LATEST, Selection.ALL, AFTER_APPENDS);
+        assertViolations();
+        addRead(ReadHistory.Kind.LATEST, Selection.ALL, AFTER_APPENDS, 3);
+        assertViolations(Promise.EXPIRY);
+    }
+
+    @Test
     void detectsAGap() {
         addRead(Selection.ALL, 0, 1, 3);
         assertViolations(Promise.KEY_ORDER);
