@@ -1,6 +1,20 @@
 # The test behind each promise
 
 [The manual](../docs/guarantees.md) states the promises. "Checker" names a line in the report of `bin/check-promises`, and "chaos" is `bench chaos`.
+A model that wrote none of the product compared this list with the brief and the manual at `6703f180`.
+
+| The brief's promise or failure | Checked by |
+| --- | --- |
+| An acknowledged append survives a minority of replicas and any store | [Durability](#durability) |
+| Exact order within a key; a retry appears once | [Order and exactly once](#order-and-exactly-once) |
+| The same bytes from any position and tier | [Reads](#reads) |
+| A sealed segment accepts nothing; predecessors come first | [Scaling](#scaling) |
+| Delayed or refused, never lost or wrong | [Overload and lost quorum](#overload-and-lost-quorum) |
+| Hundreds of splits in a rush | `bench rush`. The checker splits and merges throughout, at a low rate |
+| An object store with 300 ms writes | `bench slow-object-store`; the checker's faults `slow_object_store` and `object_store_outage` |
+| A store with 2,000 segments dies or pauses beside 200 readers | `bench failover` |
+| All of these promises at a high rate | Checker with `--bulk-rate`. Of the bulk events it checks only bytes, order and count, under `durability` |
+| 2,000,000 events/s at a p99 of 20 ms | No check; it is [measured](../docs/performance.md) |
 
 ## Durability
 
@@ -17,12 +31,12 @@ object storage and committed. The checker's `durability` covers kills, pauses, p
 | One journal's disk is full, fails a sync or hangs | The other replicas commit. The replica rejoins by itself once its disk works | Simulator; `DiskFailureTest`, `FullDiskTest`, `ReplicaProtocolTest`, `ReplicaRestartTest` |
 | All nodes lose power, and all return, at most one with a lost disk | Recovers unattended | Simulator; chaos `kill_all`, `kill_all_with_lost_disk`; separate machines |
 | A majority restarts, and another replica or voter never returns | Waits for `cluster declare-lost`, and `cluster status` says so | `ClusterCommandsIT`, `RatisConsensusTest`, `RecoveryTest` of the journal |
-| Two replicas lose their disks before repair | The container stays unavailable. Its untiered events may be lost | `RecoveryTest` of the journal |
+| Two replicas lose their disks before repair | The container stays unavailable. `tier-journals` and a restore recover what the last copy has | `RecoveryTest` of the journal, `TierJournalsIT` |
 
 - Take the next node or disk out of service only when `cluster status` shows every node up, nothing awaited and
   `under-replicated extents: 0`. Until then an event can have fewer copies.
 - While one of three journal nodes is down, new events have two copies. With `journal.replication-factor=1` they have one.
-- Journal payloads are verified when read, not scrubbed. Two corrupt copies of one entry are a majority.
+- Entries that stay in a journal are verified every 5 minutes. Two corrupt copies of one entry are a majority.
 - The controller's state exists only on the voters, and the current root of each index only in the journal. After the loss of a
   majority of either, a new cluster can restore the tiered events from the bucket.
 
@@ -35,6 +49,7 @@ object storage and committed. The checker's `durability` covers kills, pauses, p
 | One writer's events of a key keep their call order, without gaps | There is no order between keys. Two writers of one key interleave | Checker `key_order`; simulator; every `bench` scenario; `RandomizedScalingTest` |
 | The client's own retries store nothing twice | For 7 days after the first send, or an anonymous writer's window; later it fails with `BATCH_EXPIRED` | Checker `exactly_once`; simulator; chaos; `DeduplicationTest`, `WriterExpiryTest`, `ExactlyOnceTest` |
 | A restarted writer with caller sequences stores nothing twice: in Java, over HTTP and with `append` | It uses the same id, and resends the same events in the same order, from no later than the first unacknowledged one | Checker `exactly_once`; simulator; chaos; `HttpIT`, `StreamCommandsIT` |
+| An event that reuses a sequence is stored or refused, never dropped | A sequence from before format 4 is compared by key and value | Not the checker; `FingerprintLookupTest`, `UpgradedSequenceTest` |
 | A Kafka producer stores each record once and in order | With `enable.idempotence`; without it, an acknowledged record is stored at least once. On an ordered or hashed stream a batch is not atomic | Checker `exactly_once`, `key_order`; `KafkaFaultIT`, `RandomizedProduceTest`, `KafkaDifferentialIT` |
 | An `append` that throws stores nothing | An event whose future fails may be stored. Resending it without caller sequences can duplicate it | Checker `exactly_once`; `TierstreamClientTest` |
 | At an invalid line, the lines before it are stored, and none after it | | `StreamCommandsIT`, `HttpIT` |
@@ -58,6 +73,32 @@ object storage and committed. The checker's `durability` covers kills, pauses, p
 | After `flush`, every earlier acknowledged event is in object storage | | Checker `complete_read`, with DuckDB; simulator; chaos |
 | The SQL view has no gap or duplicate in any key | It lacks untiered events, and its files last for `catalog.deletion-delay` | Checker `key_order`, `exactly_once`; `AdminOperationsTest`, `CompactionIT` |
 | A corrupt or missing chunk fails the read, after the events before it | Nothing repairs the bucket | `ReaderFlowTest`, `SliceCorruptionTest`, `TieringTest` |
+| A cursor has the same events as a list | Its buffers last until the next `advance` | Every check of a Java reader or group, half of whose polls use `pollCursor`; the bulk load; `TierstreamClientTest` |
+| A latest event is not older than one that was acknowledged before the lookup, and has not expired | The keys of a prefix are not read at one instant | Checker `complete_read`, `expiry`, `exact_selection`, `same_bytes`, in Java and HTTP, and after the restore; simulator; `LatestEventTest`, `LatestEventIT` |
+| A declared column has its field's value, or `decode_status` says why not | Rows that were tiered before the declaration have neither | Checker `same_bytes`, for one `long` column; `DeclaredColumnsTest` |
+| Packed values, and those stored as columns, are read with the same bytes | SQL sees a null `value` | Checker `same_bytes`; `ColumnStorageTest`, `TemplatesTest` |
+| An Iceberg snapshot has exactly the events before its cut, and a streaming read gets each row once | Within `catalog.deletion-delay` | Not the checker; `PyicebergTableIT`, `SparkTableIT` |
+
+## Kafka on ordered and hashed streams
+
+| Promise | Limit | Checked by |
+| --- | --- | --- |
+| A consumer gets every key in append order, with dense offsets that never change | A segment that spans partitions leaves gaps | Checker `key_order`, `same_position`, `group_delivery`, with one ordered or two hashed partitions; `RangeTopicTest`, `KafkaScalingIT` |
+| The latest offset follows every acknowledged event | | Checker `complete_read` |
+| A prefix topic has exactly its keys, at the stream's offsets | | Checker `exact_selection`, `complete_read`, `same_position`, with one partition; `RangeTopicTest`, `PrefixTopicIT` |
+| After a change of the partitions or a restore, no offset names another event, and a group skips none | Events can be repeated | Not the checker; `RangeTopicTest`, `KafkaRepartitionIT` |
+| A seek by time finds the first record at or after it | | Not the checker; `RangeTopicTest`, `KafkaDifferentialIT` |
+| DeleteRecords hides the earlier records from Kafka clients, and no later one from anyone | Native readers can still get them | Checker `expiry`, `complete_read`, `durability`, with one partition; `KafkaDifferentialIT` |
+| A producer's lease changes nothing about order and exactly once | A client that gives up a batch can renumber others | Checker `exactly_once`, `key_order`, with Java producers, expiring ones and kcat; `ProducerLeaseTest`, `KafkaDifferentialIT` |
+
+## Upgrades
+
+The checker runs one build, so it covers none of these.
+
+| Promise | Checked by |
+| --- | --- |
+| The data, buckets and cuts of every release open in later ones | `FormatSampleTest`, `TruncationUpgradeTest` |
+| A rolling upgrade by one feature level fails no append, and can be undone until it is finalized | `bin/check-upgrade`, without other faults; `FeatureLevelTest` |
 
 ## Scaling
 
@@ -74,12 +115,15 @@ The checker's `sealed_segment` and `predecessors_first`, the simulator and chaos
 | A reader that opens after a truncation gets no expired event, from any time, cut or group position | | Checker `expiry`; `ReaderExpiryTest`, `ExpiryTest`, `StaleLayoutTest` |
 | A reader that needs expired events fails with `DATA_EXPIRED`, and never skips them | | Checker `key_order`; `RetentionIT` |
 | The objects of expired events and deleted streams are deleted | After about an hour; a shared chunk after its compaction | Checker `expiry`; simulator; `RetentionIT` |
+| No wall clock expires an event early | See the limits for [clocks](../docs/history.md#clocks) | Not the checker; simulator; `RetentionClockTest`, `ClusterClockTest` |
+| A start that a client has received stays readable for the grace period | Unless the stream is truncated | `GracePeriodTest` |
+| A timed-out request does not undo what its client did next | | Checker `metadata`; `LateAdminRequestTest` |
 | A confirmed creation or deletion lasts, and totals count each event once | | Checker `metadata` |
 | A stream that reuses a name has nothing of the old one, and new clients reach it | | Checker `same_bytes`, `retryable_errors`; `RetentionIT`, `StaleLayoutTest` |
 | A restore gives each key a gap-free prefix, with every event before the reported time or a flush | Later events and the deduplication state are lost | Checker `durability`; `RestoreIT`, `RestoreTest` |
 | A restore undoes no confirmed truncation or deletion | | Checker `expiry`, `durability`; `RestoreTest` |
 | A cluster changes no other cluster's bucket, and serves none of its clients | For 5 s after a takeover, it can add chunks that nothing refers to | `RestoreIT`, `BucketGuardTest`, `ClusterReplacementTest` |
-| No incomplete copy of a bucket, second cluster or rollback of all data directories deletes an event that a manifest has | The cluster stops. A rollback loses what a restore does | `BucketSafetyTest`, `CatalogTest`, `RestoreIT` |
+| No incomplete copy of a bucket, second cluster or rollback of all data directories deletes an event that a manifest has | The cluster stops. A rollback loses what a restore does | `BucketSafetyTest`, `RecentBucketCopyTest`, `CopiedClusterTest`, `RollbackTest`, `RestoreIT` |
 | Nodes are drained, replaced and removed under load without loss | | Checker `durability`, `progress`; `MembershipIT` |
 | A token has only its rights, on every port | See what is not covered | Checker `access`; `AccessMatrixTest`, `KafkaAccessTest`, `HttpIT`, `SecuredClusterTest` |
 | No node accepts a token after its revocation has succeeded, and no restore revives it | A node that is declared lost has stopped, and the data directories and the bucket are not all older than the revocation | Checker `access`; `RevocationTest`, `TokenVerificationTest`, `SecuredClusterTest` |
