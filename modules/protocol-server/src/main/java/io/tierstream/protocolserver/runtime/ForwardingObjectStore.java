@@ -1,14 +1,36 @@
 package io.tierstream.protocolserver.runtime;
 
+import io.netty.buffer.ByteBuf;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** A store that wraps another, and leaves to it where keys are placed. A subclass passes on the requests. */
+/** A store that wraps another, and leaves to it where keys are placed. Reads are forwarded; a subclass must implement each change. */
 public abstract class ForwardingObjectStore implements ObjectStore {
     protected final ObjectStore delegate;
 
     protected ForwardingObjectStore(ObjectStore delegate) {
         this.delegate = delegate;
+    }
+
+    @Override
+    public CompletableFuture<ByteBuf> getObject(String key) {
+        return delegate.getObject(key);
+    }
+
+    @Override
+    public CompletableFuture<Long> getObjectSize(String key) {
+        return delegate.getObjectSize(key);
+    }
+
+    @Override
+    public CompletableFuture<ByteBuf> getRange(String key, long offset, int length) {
+        return delegate.getRange(key, offset, length);
+    }
+
+    @Override
+    public CompletableFuture<List<String>> listKeys(String prefix, String startAfter) {
+        return delegate.listKeys(prefix, startAfter);
     }
 
     @Override

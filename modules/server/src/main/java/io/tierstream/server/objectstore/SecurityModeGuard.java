@@ -75,27 +75,7 @@ public final class SecurityModeGuard extends ForwardingObjectStore {
     }
 
     @Override
-    public CompletableFuture<ByteBuf> getObject(String key) {
-        return delegate.getObject(key);
-    }
-
-    @Override
-    public CompletableFuture<Long> getObjectSize(String key) {
-        return delegate.getObjectSize(key);
-    }
-
-    @Override
-    public CompletableFuture<ByteBuf> getRange(String key, long offset, int length) {
-        return delegate.getRange(key, offset, length);
-    }
-
-    @Override
     public CompletableFuture<List<String>> deleteObjects(List<String> keys) {
         return delegate.deleteObjects(keys);
-    }
-
-    @Override
-    public CompletableFuture<List<String>> listKeys(String prefix, String startAfter) {
-        return delegate.listKeys(prefix, startAfter);
     }
 }

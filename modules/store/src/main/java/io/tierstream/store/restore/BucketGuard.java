@@ -368,26 +368,6 @@ public final class BucketGuard implements BucketAccess {
             return checkOwner().thenCompose(_ -> bucket.abortUploads(keyFilter));
         }
 
-        @Override
-        public CompletableFuture<ByteBuf> getObject(String key) {
-            return bucket.getObject(key);
-        }
-
-        @Override
-        public CompletableFuture<Long> getObjectSize(String key) {
-            return bucket.getObjectSize(key);
-        }
-
-        @Override
-        public CompletableFuture<ByteBuf> getRange(String key, long offset, int length) {
-            return bucket.getRange(key, offset, length);
-        }
-
-        @Override
-        public CompletableFuture<List<String>> listKeys(String prefix, String startAfter) {
-            return bucket.listKeys(prefix, startAfter);
-        }
-
         private <T> CompletableFuture<T> runUpload(String key, ByteBuf content, Supplier<CompletableFuture<T>> upload) {
             return checkUpload(key)
                     .handle((_, error) -> {
