@@ -136,15 +136,13 @@ public final class HistoryService implements ConnectionHandler {
         damagedChunkMonitor.onViewChanged(view);
     }
 
-    /** Stops serving. Safe to call from any thread. */
+    /** Stops serving and releases the cache. Called on the loop, which may run no later task. */
     public void close() {
         registration.cancel();
-        loop.execute(() -> {
-            clients.keySet().forEach(Connection::close);
-            clients.clear();
-            cache.close();
-            damagedChunkMonitor.close();
-        });
+        clients.keySet().forEach(Connection::close);
+        clients.clear();
+        cache.close();
+        damagedChunkMonitor.close();
     }
 
     /** A start visits every client, so the requests of one loop iteration share it. */

@@ -290,6 +290,21 @@ class TieringTest extends StoreFixture {
         service.close();
     }
 
+    /** A node stops its loops right after it closes the service, so a later task would not run. */
+    @Test
+    void historyServiceReleasesItsCacheBeforeCloseReturns() {
+        connect().openWriter(SESSION).append(ROOT, "a:1");
+        flushStream();
+        Slice slice = getSlices(0, Long.MIN_VALUE).getFirst();
+        HistoryService service = startHistoryService(1 << 20);
+        connect(Service.HISTORY).sendRequest(new FetchSlice(slice));
+        long liveBytes = node.getAllocator().getLiveBytes();
+
+        service.close();
+
+        assertThat(liveBytes - node.getAllocator().getLiveBytes()).isGreaterThanOrEqualTo(slice.byteLength());
+    }
+
     @Test
     void historyServiceKeepsToItsBandwidth() {
         appendEvents(connect().openWriter(SESSION), 0, 1000);
