@@ -10,13 +10,16 @@ import io.tierstream.cli.cluster.Polling;
 import io.tierstream.cli.cluster.TemporaryCluster;
 import io.tierstream.client.ClientOptions;
 import io.tierstream.client.Credentials;
+import io.tierstream.client.EventWriter;
 import io.tierstream.client.TierstreamClient;
+import io.tierstream.client.WriterOptions;
 import io.tierstream.http.Route;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Permission;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.Token;
-import io.tierstream.protocol.runtime.NodeMetric;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,7 +34,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -278,6 +280,24 @@ class HttpIT {
         http.fetchText("PUT /v1/streams/measured", "");
         http.fetchText("PUT /v1/streams/measured/groups/g", "{\"from\":\"start\"}");
         http.fetchText("POST /v1/streams/measured/events?key=k", "a\nb\nc");
+        // A refusal and a read of history have no series before their first sample.
+        http.fetchText("PUT /v1/streams/tiered", "");
+        WriterOptions options = WriterOptions.DEFAULT.withCallerSequences("w");
+        byte[] key = {'k'};
+        EventWriter superseded = client.createWriter("tiered", options);
+        superseded.appendWithSequence(0, key, key).join();
+        try (EventWriter successor = client.createWriter("tiered", options)) {
+            successor.appendWithSequence(1, key, key).join();
+        }
+        assertThatThrownBy(() -> {
+                    superseded.appendWithSequence(2, key, key);
+                    superseded.close();
+                })
+                .isInstanceOfSatisfying(
+                        TierstreamException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.SESSION_SUPERSEDED));
+        http.fetchText("POST /v1/streams/tiered/flush", "");
+        assertThat(http.fetchText("GET /v1/streams/tiered/events", "").lines()).hasSize(2);
         var text = new StringBuilder();
         for (HttpCaller node : NODES) {
             assertThat(Polling.waitUntil(
@@ -294,13 +314,8 @@ class HttpIT {
                 .containsPattern("tierstream_kafka_group_lag_events\\{group=\"[^\"]*/k\",stream=\"topic\"} 2.0")
                 .containsPattern("tierstream_appended_events_total\\S+ [1-9]");
         Set<String> names = findMetricNames(text.toString().replaceAll("_(bucket|count|sum)\\{", "{"));
-        // These have no series before their first sample.
-        Set<String> expectedNames = new HashSet<>(names);
-        for (NodeMetric metric : NodeMetric.values()) {
-            expectedNames.add("tierstream_" + metric.getName() + (metric.isHistogram() ? "" : "_total"));
-        }
         assertThat(findMetricNames(Files.readString(ROOT_DIRECTORY.resolve("docs/monitoring.md"))))
-                .isEqualTo(expectedNames);
+                .isEqualTo(names);
         assertThat(findMetricNames(text.toString()))
                 .containsAll(findMetricNames(Files.readString(ROOT_DIRECTORY.resolve("docs/alerts.yml"))));
     }
