@@ -56,12 +56,14 @@
         <ratis.version>3.3.0</ratis.version>
         <slf4j.version>2.0.20</slf4j.version>
 
-        <!-- bin/test runs the tests of the simulation module beside the others, instead of after those of its dependencies. -->
+        <!-- bin/test runs the tests of the simulation and server modules beside the others, instead of after those of their dependencies. -->
         <skip.simulation.tests>false</skip.simulation.tests>
         <skip.other.tests>false</skip.other.tests>
+        <skip.server.tests>${skip.other.tests}</skip.server.tests>
         <skip.unit.tests>${skip.other.tests}</skip.unit.tests>
+        <test.max.heap>2g</test.max.heap>
         <test.jvm.options>
-            --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx2g -XX:MaxDirectMemorySize=4g
+            --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx${test.max.heap} -XX:MaxDirectMemorySize=4g
             -Dorg.slf4j.simpleLogger.defaultLogLevel=warn
             -Djqwik.reporting.onlyfailures=true -Djqwik.database=target/jqwik-database-${surefire.forkNumber}
         </test.jvm.options>

@@ -40,3 +40,17 @@ was dropped, and no limit changed. Running the deterministic tests beside the mu
 The sweep first ran beside the long fault runs. On a machine that lost 25 to 47% of its CPU to other tenants, two runs then had two timeouts each, in four different classes, so the stages now run in sequence.
 `bin/test` took 16 minutes there, and misses its 10. `BenchTieringIT.losesNothingAndServesReadsThroughAFailoverWithAFullJournal` exceeded its 180 s there too. Its command takes 112 and 113 s on a quiet machine, against 77 s
 for the whole test on `e13f6bd6`. Half of that is the drain of the writers' backlog; why it has become slower is not known.
+
+## Shorter chains
+
+These changes were chosen from class times on 12 saturated cores, which rank the classes but do not predict a quiet machine. None was timed alone.
+
+- **The server's tests have a stage.** Maven started them only after the controller's, which took 481 s, 343 of them in `TokenVerificationTest`. They then took 320 s, 265 of them in
+  `FormatSampleTest`. All 342 passed at a load average above 100, so they run beside the other unit tests and not beside the multi-process ones.
+- **The sweep uses every core,** with the same 256 MiB of heap for each thread. It ran alone on eight.
+- **The long fault runs have six JVMs again.** Two had been given up for the sweep, which no longer runs beside them.
+- **The class order is fixed,** so that `SparkTableIT` and `FormatSampleTest` start early. Surefire's order by past run time needs a statistics file, which a fresh clone lacks.
+- **`bin/test --all` builds once.** `bin/check-upgrade` builds only the patched copy, which it needs.
+
+`bench chaos` was not merged into the checker. It alone has a rolling restart, a pause of a second node during a failover, a kill during a full restart, a paused object store, and a kill of
+all nodes with full journals. It also ships in the release, and `ChaosIT` runs it in CI; neither holds for the checker.

@@ -13,6 +13,10 @@
     <artifactId>tierstream-server</artifactId>
     <description>Node assembly, configuration and the S3 adapter.</description>
 
+    <properties>
+        <skip.unit.tests>${skip.server.tests}</skip.unit.tests>
+    </properties>
+
     <dependencies>
         <dependency>
             <groupId>io.tierstream</groupId>

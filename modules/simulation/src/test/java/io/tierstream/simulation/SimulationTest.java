@@ -14,7 +14,10 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
     private static final int SEED_COUNT = 2000;
     private static final int DETERMINISM_SEED_COUNT = 20;
-    private static final int THREAD_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 8);
+    private static final long HEAP_BYTES_PER_THREAD = 256 << 20;
+    private static final int THREAD_COUNT = (int) Math.min(
+            Runtime.getRuntime().availableProcessors(),
+            Math.ceilDiv(Runtime.getRuntime().maxMemory(), HEAP_BYTES_PER_THREAD));
 
     /** Paths that at least one seed in a hundred must reach. */
     private static final List<String> REQUIRED_COUNTERS = List.of(
