@@ -95,6 +95,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 - [Where rights are checked](security.md)
 - [Tokens only from a verified log](tokens-from-verified-log.md)
 - [Packaging, configuration and start-up](packaging.md)
+- [A trial of the manual and its runbooks](manual-trial.md)
 
 ## Tests
 

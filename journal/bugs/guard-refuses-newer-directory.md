@@ -11,3 +11,5 @@ started from an old directory beside one store with an empty disk. After the vot
 Letting the majority of the witnesses decide would discard changes that a minority has seen. Both trade this wait for a possible loss.
 
 **Test.** `RollbackTest.newerLogsLeadAfterANodeHasFollowedTheOldOnes` is expected to fail.
+
+**Remedy.** Start the named node with an empty data directory, and restart the voters. Deleting only its `position` [left it a journal of the other history](../manual-trial.md#the-remedy-that-halted-a-node).

@@ -339,6 +339,26 @@ class RollbackTest {
         assertThat(getStatus().awaited()).isEmpty();
     }
 
+    @Test
+    void newerLogsLeadAfterTheStepsThatStatusNamesForANodeThatHasFollowedTheOldOnes() {
+        Runnable rollForward = cluster.consensus.backUpStorage();
+        witness.process.pause();
+        restartVoters(rollBack);
+        TestNode follower = cluster.startNode(5);
+        cluster.waitForState(follower, NodeState.UP);
+        cluster.world.runFor(Duration.ofSeconds(1));
+        witness.process.resume();
+        restartVoters(rollForward);
+        assertThat(getStatus().awaited()).contains("nodeId=5", "empty data directory", "restart the voters");
+
+        follower.process.kill();
+        cluster.startNode(5);
+        restartVoters(() -> {});
+
+        assertThat(getStatus().awaited()).isEmpty();
+        assertThat(cluster.getLayout("payroll").stream().name()).isEqualTo("payroll");
+    }
+
     /** Rolls the logs back, and asserts that no declaration makes a voter answer from them or send a request to a container. */
     private void assertOldLogChangesNothing() {
         cluster.world.runFor(Duration.ofSeconds(1));

@@ -103,8 +103,8 @@ public final class RollbackGuard {
             if (rollback.isEmpty() && !isKnown(session.heartbeat)) {
                 rollback =
                         ("the controller's log is an old copy: nodeId=%d has seen %s, but the log ends at %s. Start the voters from"
-                                        + " their newer data directories. If it is that node which has followed an old copy, stop it and delete the file"
-                                        + " 'position' in its data directory. If the newer log is gone: %s")
+                                        + " their newer data directories. If it is that node which has followed an old copy, start it with an empty data"
+                                        + " directory, keep its present one, and restart the voters. If the newer log is gone: %s")
                                 .formatted(
                                         session.getNode().nodeId(),
                                         session.heartbeat.statePosition(),
