@@ -14,7 +14,7 @@ final class ReadBounds {
     private final Selection selection;
     private final Interval start;
     private final @Nullable Interval end;
-    // The stream's start time was in [minStartMicros, maxStartMicros] when the read began.
+    // The read began at an append time in [minStartMicros, maxStartMicros]. A lookup can return any unexpired event.
     private final long minStartMicros;
     private final long maxStartMicros;
 
@@ -22,7 +22,9 @@ final class ReadBounds {
         selection = read.getSelection();
         start = read.getStart();
         end = read.findEnd();
-        minStartMicros = stream.getMinStartMicros(start.requestMicros());
+        minStartMicros = read.getKind() == ReadHistory.Kind.LATEST
+                ? stream.getMinExpiryMicros(start.requestMicros())
+                : stream.getMinStartMicros(start.requestMicros());
         maxStartMicros = stream.getMaxStartMicros(start.responseMicros());
     }
 

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The appends, reads, seals and truncations of one stream. Thread-safe. */
@@ -30,6 +31,7 @@ public final class StreamHistory {
     private final Map<String, KeyHistory> keys = new ConcurrentHashMap<>();
     private final Queue<ReadHistory> reads = new ConcurrentLinkedQueue<>();
     private final Queue<Truncation> truncations = new ConcurrentLinkedQueue<>();
+    private final Queue<Truncation> startAdvances = new ConcurrentLinkedQueue<>();
     private final Queue<ExpiryError> expiryErrors = new ConcurrentLinkedQueue<>();
     private final Map<Long, Long> sealMicrosBySegmentId = new ConcurrentHashMap<>();
 
@@ -58,6 +60,11 @@ public final class StreamHistory {
         truncations.add(new Truncation(beforeMicros, interval));
     }
 
+    /** Records that a retention limit has moved the start time to {@code beforeMicros}. The earlier events expire after a grace period. */
+    public void recordStartAdvance(long beforeMicros, Interval interval) {
+        startAdvances.add(new Truncation(beforeMicros, interval));
+    }
+
     public void recordExpiryError(ExpiryError error) {
         expiryErrors.add(error);
     }
@@ -68,6 +75,15 @@ public final class StreamHistory {
 
     /** Returns the earliest start time that the stream can have had at {@code nowMicros}. */
     public long getMinStartMicros(long nowMicros) {
+        return Math.max(getMinExpiryMicros(nowMicros), getConfirmedMicros(startAdvances, nowMicros));
+    }
+
+    /** Returns the append time before which every event had certainly expired at {@code nowMicros}. */
+    public long getMinExpiryMicros(long nowMicros) {
+        return getConfirmedMicros(truncations, nowMicros);
+    }
+
+    private static long getConfirmedMicros(Queue<Truncation> truncations, long nowMicros) {
         return truncations.stream()
                 .filter(truncation -> truncation.interval().responseMicros() < nowMicros)
                 .mapToLong(Truncation::beforeMicros)
@@ -76,7 +92,7 @@ public final class StreamHistory {
 
     /** Returns the latest start time that the stream can have had at {@code nowMicros}. */
     public long getMaxStartMicros(long nowMicros) {
-        return truncations.stream()
+        return Stream.concat(truncations.stream(), startAdvances.stream())
                 .filter(truncation -> truncation.interval().requestMicros() <= nowMicros)
                 .mapToLong(Truncation::beforeMicros)
                 .reduce(retention.getMaxStartMicros(nowMicros), Math::max);

@@ -112,13 +112,20 @@ final class AdminClients {
         }
     }
 
-    /** Waits until retention has expired the events that it may expire now, and records that. It needs running writers. */
+    /** Waits until retention has moved the start time as far as it may now, and records that and the expiry time. It needs running writers. */
     static void awaitRetention(ClientContext context) {
         long requestMicros = RunClock.getMicros();
         long beforeMicros = context.stream().getRetention().getMaxStartMicros(requestMicros);
         while (context.client().getAdmin().getLayout(context.getStreamName()).startTimeMicros() < beforeMicros) {
             RunClock.sleepMillis(500);
         }
-        context.stream().recordTruncation(beforeMicros, RunClock.getIntervalSince(requestMicros));
+        context.stream().recordStartAdvance(beforeMicros, RunClock.getIntervalSince(requestMicros));
+        Admin admin = context.client().getAdmin();
+        long expiryMicros = admin.getLayout(context.getStreamName()).expiryTimeMicros();
+        if (expiryMicros != Long.MIN_VALUE) {
+            // This expires nothing more, and returns once the containers have applied expiryMicros.
+            admin.truncateStream(context.getStreamName(), RunClock.toInstant(expiryMicros));
+            context.stream().recordTruncation(expiryMicros, RunClock.getIntervalSince(requestMicros));
+        }
     }
 }

@@ -117,6 +117,15 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void permitsOnlyALookupToReturnAnEventInItsGracePeriod() {
+        stream.recordStartAdvance(400, new Interval(500, 510));
+        addRead(ReadHistory.Kind.LATEST, Selection.ALL, AFTER_APPENDS, 3);
+        assertViolations();
+        addRead(Selection.ALL, 3);
+        assertViolations(Promise.EXPIRY);
+    }
+
+    @Test
     void detectsAGap() {
         addRead(Selection.ALL, 0, 1, 3);
         assertViolations(Promise.KEY_ORDER);
