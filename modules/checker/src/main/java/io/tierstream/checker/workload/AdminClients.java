@@ -121,7 +121,9 @@ final class AdminClients {
         }
         context.stream().recordStartAdvance(beforeMicros, RunClock.getIntervalSince(requestMicros));
         Admin admin = context.client().getAdmin();
-        long expiryMicros = admin.getLayout(context.getStreamName()).expiryTimeMicros();
+        // A later time would let the cluster's own answer excuse an early expiry.
+        long expiryMicros =
+                Math.min(beforeMicros, admin.getLayout(context.getStreamName()).expiryTimeMicros());
         if (expiryMicros != Long.MIN_VALUE) {
             // This expires nothing more, and returns once the containers have applied expiryMicros.
             admin.truncateStream(context.getStreamName(), RunClock.toInstant(expiryMicros));
