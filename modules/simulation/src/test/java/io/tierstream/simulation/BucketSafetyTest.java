@@ -227,6 +227,26 @@ class BucketSafetyTest {
         assertThat(describeProblems(scenario)).isEmpty();
     }
 
+    /** No container opens without a cluster time, so none has claimed the bucket. */
+    @Test
+    void newClusterThatWaitsForItsClocksDoesNotReportItsEmptyBucket() {
+        RestoreScenario scenario = createHistory(1);
+        scenario.stopCluster();
+        SimulatedObjectStore bucket = scenario.getCluster().getObjectStore();
+        var _ = bucket.removeObjects(_ -> true);
+        bucket.setClockOffset(Duration.ofHours(1));
+        scenario.startNewCluster(3, "");
+        scenario.world.runFor(Duration.ofSeconds(30));
+
+        assertThat(describeProblems(scenario)).contains("CLUSTER_TIME_SUSPECT").doesNotContain("BUCKET_REFUSED");
+
+        scenario.awaitResult(scenario.getAdmin().confirmClocks());
+        scenario.waitUntilReady();
+        scenario.world.runFor(Duration.ofSeconds(10));
+        assertThat(bucket.getKeys()).contains("owner/0");
+        assertThat(describeProblems(scenario)).isEmpty();
+    }
+
     @Test
     void clusterThatHasSeenOnlyAForeignBucketClaimsAnEmptyOne() {
         RestoreScenario scenario = createHistory(1);

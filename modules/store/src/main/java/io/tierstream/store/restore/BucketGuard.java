@@ -70,6 +70,7 @@ public final class BucketGuard implements BucketAccess {
     private volatile String clusterId = "";
     private volatile boolean ownerSeen;
     private volatile boolean emptyBucketSeen;
+    private volatile boolean containerRefused;
     private volatile boolean probed;
     private volatile boolean startingUp = true;
     private volatile boolean firstCheckPending = true;
@@ -137,6 +138,7 @@ public final class BucketGuard implements BucketAccess {
                 .thenRun(() -> {
                     BucketOwner owner = getKnownOwner();
                     if (owner.equals(BucketOwner.NONE) || !owner.clusterId().equals(clusterId)) {
+                        containerRefused = true;
                         throw createRefusal(owner);
                     }
                 });
@@ -279,8 +281,9 @@ public final class BucketGuard implements BucketAccess {
                         refusalHandler.accept(createRefusal(owner));
                     } else {
                         if (error == null) {
-                            // A new cluster has until the next check to claim its bucket.
-                            if (ownerSeen || !firstCheckPending) {
+                            // A new cluster claims its bucket only when its containers open, and has until the next
+                            // check for that.
+                            if (ownerSeen || (containerRefused && !firstCheckPending)) {
                                 reportOwner(getKnownOwner());
                             }
                             firstCheckPending = false;
@@ -409,6 +412,7 @@ public final class BucketGuard implements BucketAccess {
         CompletableFuture<Void> checkOwner() {
             return refreshOwner().thenAccept(owner -> {
                 if (!allowsChanges(owner)) {
+                    containerRefused = true;
                     throw createRefusal(owner);
                 }
             });
