@@ -157,8 +157,8 @@ public final class BucketGuard implements BucketAccess {
     public void onHistoryDiverged(String key) {
         String message =
                 ("the data directories are an old copy, or a copy of them is running: their log lacks key='%s'. Nothing"
-                                + " more is deleted. To recover the bucket's history, stop all nodes, keep their directories, start a new"
-                                + " cluster on the bucket with restore.cluster-id=%s and run `tierstream restore`; see docs/history.md")
+                                + " more is deleted. Stop all nodes, and start them from their newer directories. If there are none, run"
+                                + " `tierstream tier-journals`, and then `tierstream restore` in a new cluster with restore.cluster-id=%s; see docs/history.md")
                         .formatted(key, clusterId);
         loop.execute(() -> divergenceHandler.accept(message));
     }
