@@ -104,6 +104,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 - [Planted bugs](planted-bugs.md)
 - [Checking the promises on real processes](chaos.md)
 - [A second, independent checker](checker.md)
+- [The reproduction scripts of earlier bugs](reproduction-cases.md)
 - [Review against S3, Parquet and Netty](dependency-review.md)
 - [The object store emulator](object-store-emulator.md)
 - [The time of `bin/test`](test-time.md)
