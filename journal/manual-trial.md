@@ -29,7 +29,8 @@ The systemd unit, the Dockerfile, the Helm chart and the installation on three h
 | Rolling upgrade, to a build with the next feature level | Passed beside a writer; 1,105 events. An early `finalize-upgrade` was refused |
 | Enable security, replace the admin token, renew a certificate, rotate the CA, disable security | Passed; writer ids and groups continued |
 | Restore, secured | Passed; a resend stored exactly the 50 lost events. One `restore` right after the start failed, since a command waits 4 s for a node. The step now waits for status |
-| Tier the journals from one of three directories, and restore | Passed; 200 events. Its step 6 had nothing to append |
+| Tier the journals from one of three directories, and restore | Passed; 200 events |
+| Tier the journals to an empty bucket, and append the output with `jq` | Passed; the outcome was `unused`, and its 3 events kept their order |
 | Rolled-back directories, with and without the newer ones | Passed; 250 events. The outcome `unused` with exit status 1 was unexplained. The message of `bucket_diverged` went straight to `restore`, and now follows the runbook |
 | A node that has followed an old controller log | **Failed as status described it**; see below |
 | Return to the real bucket, from a detected and from an identical copy; replace a fence record and a manifest; two copies | Passed; 190 events |
@@ -55,6 +56,7 @@ Each file was written again with other line ends, spacing, spellings and paths. 
 | File | Variants | Same result | Others |
 | --- | --- | --- | --- |
 | JSON lines for `append`, compared by key and event time | 30 | 24 | An empty file appends nothing. CR alone, a Markdown fence, an array, a trailing comma and a comment are refused with the line and the cause |
+| The same for `bench --payload-file`, compared by the verdict | 30 | 26 | A fence, an array, a comment and an empty file are refused. A trailing comma is accepted |
 | A cut | 12 | 9 | A fence, a comment and an empty file are refused |
 | Settings, with `--check` | 26 | 17 | Text as a size, a quoted integer and an empty file are refused. Quotes around a text value become part of it, which the page now says |
 | A token; `ca.pem` | 10; 11 | 9; 10 | An empty file is refused. Both also work with a byte order mark |
