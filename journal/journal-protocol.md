@@ -85,7 +85,7 @@ journal has nodes of its own, each extent takes random ones. A cluster with fewe
 | Confirm | To prove that it is still current without a write, the owner asks each slot whether its session is open. A majority suffices. |
 | Read | The local replica is asked first. After 25 ms plus 10 ms per requested MB without an answer, the next one is asked as well. |
 | Repair | Every second the owner asks the replicas of its sealed extents what they hold, and copies what is missing at up to 32 MiB/s per log. |
-| Truncate | Replicas discard entries as soon as the owner says so. When half of its space is used, or a file is 60 s old or half the capacity has been written since, a replica asks the owners that pin its oldest files to truncate. |
+| Truncate | Replicas discard entries as soon as the owner says so. When half of its space is used or will be within 1 s, or a file is 60 s old or half the capacity has been written since, a replica asks the owners that pin its oldest files to truncate. |
 
 ### Recovery
 

@@ -50,6 +50,7 @@ public final class SimulatedObjectStore {
     private final Map<Address, Long> uploadRatesByClient = new HashMap<>();
     private final Set<Address> clientsWithoutReads = new HashSet<>();
     private Latency latency = Latency.between(Duration.ofMillis(1), Duration.ofMillis(20));
+    private long putDelayNanos;
     private double errorProbability;
     private double lostReplyProbability;
     private double lateWriteProbability;
@@ -82,6 +83,11 @@ public final class SimulatedObjectStore {
     /** Sets the duration of a request. The default is 1 to 20 ms. */
     public void setLatency(Latency latency) {
         this.latency = latency;
+    }
+
+    /** Adds {@code delay} to the duration of each PUT request. */
+    public void setPutDelay(Duration delay) {
+        putDelayNanos = delay.toNanos();
     }
 
     /** Sets the share of requests that fail without effect, and of the keys that a batch deletion leaves. */
@@ -465,7 +471,7 @@ public final class SimulatedObjectStore {
 
         private <T> CompletableFuture<T> sendRequest(String method, String key, Supplier<T> operation) {
             var reply = new CompletableFuture<T>();
-            long durationNanos = latency.sampleNanos(random);
+            long durationNanos = latency.sampleNanos(random) + (method.equals("PUT") ? putDelayNanos : 0);
             long requestNanos = random.nextLong(durationNanos + 1);
             Duration failureDelay = failureDelaysByClient.get(process.getAddress());
             if (failureDelay != null) {

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,9 @@ import org.slf4j.LoggerFactory;
 final class EntryStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(EntryStore.class);
     private static final int MAX_INCARNATION_COUNT = 1024;
+
+    /** About the time that an owner needs to tier its open window, during which the other logs continue to fill the journal. */
+    private static final long TRUNCATION_LEAD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** An index that is less full does not affect the free space, since no priority is paced at that level. */
     private static final double MIN_REPORTED_INDEX_FRACTION = 0.25;
@@ -149,12 +153,13 @@ final class EntryStore {
     }
 
     /**
-     * Returns, by container id, the truncation indexes that would leave half of the capacity free and no old file, even if
-     * {@code silentContainerIds} truncate nothing.
+     * Returns, by container id, the truncation indexes that would leave no old file, and half of the capacity free after the
+     * appends that are expected until the owners have truncated, even if {@code silentContainerIds} truncate nothing.
      */
     Map<Integer, Long> findTruncationIndexes(Set<Integer> silentContainerIds) {
-        return pool.findTruncationIndexes(
-                getCapacityBytes() / 2 + config.reserveBytes() - getFreeBytesWithReserve(), silentContainerIds);
+        long expectedBytes = Math.min(pool.countBytesClosedWithin(TRUNCATION_LEAD_NANOS), getCapacityBytes() / 4);
+        long targetFreeBytes = getCapacityBytes() / 2 + expectedBytes + config.reserveBytes();
+        return pool.findTruncationIndexes(targetFreeBytes - getFreeBytesWithReserve(), silentContainerIds);
     }
 
     List<DataFile> getFiles() {

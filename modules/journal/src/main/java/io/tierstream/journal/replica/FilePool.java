@@ -71,6 +71,16 @@ final class FilePool {
         return (countAllocatableFiles() + (standby == null ? 0 : 1)) * config.fileBytes();
     }
 
+    /** Returns the size of the files in use that were closed in the last {@code durationNanos}. */
+    long countBytesClosedWithin(long durationNanos) {
+        long nowNanos = loop.getNanos();
+        return files.reversed().stream()
+                .filter(file -> file.closed)
+                .takeWhile(file -> nowNanos - file.closedNanos < durationNanos)
+                .mapToLong(file -> file.chargedBytes)
+                .sum();
+    }
+
     void addLoadedFile(DataFile file) {
         boolean isSmall = file.full && file.getLength() <= config.fileBytes() / 2;
         addFile(file, isSmall ? file.getLength() : Math.max(file.getLength(), config.fileBytes()));
