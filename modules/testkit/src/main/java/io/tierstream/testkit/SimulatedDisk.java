@@ -57,6 +57,8 @@ public final class SimulatedDisk {
     private long readBytes;
     private long spanReadNanos;
     private long readsEndNanos;
+    private long bytesPerSecond;
+    private long transfersEndNanos;
 
     public SimulatedDisk(SimulatedWorld world) {
         this.world = world;
@@ -83,6 +85,11 @@ public final class SimulatedDisk {
     /** Makes reads take {@code duration} for each span, one after the other, as under a limit on IOPS. */
     public void setSpanReadDuration(Duration duration) {
         spanReadNanos = duration.toNanos();
+    }
+
+    /** Makes reads and writes take turns on a device that transfers {@code limit} bytes per second. */
+    public void setBytesPerSecond(long limit) {
+        bytesPerSecond = limit;
     }
 
     /**
@@ -275,7 +282,7 @@ public final class SimulatedDisk {
             Deque<PendingWrite> writes = writesByFileName.computeIfAbsent(queueName, name -> new ArrayDeque<>());
             writes.add(new PendingWrite(write.fileName(), (int) write.position(), buffer, onSynced));
             if (writes.size() == 1) {
-                scheduleOperation(() -> completeWrite(queueName, writes));
+                scheduleWrite(queueName, writes);
             }
         }
 
@@ -287,9 +294,9 @@ public final class SimulatedDisk {
                 readsEndNanos = Math.max(readsEndNanos, nowNanos) + spans.size() * spanReadNanos;
                 queuedNanos = readsEndNanos - nowNanos;
             }
-            scheduleOperation(queuedNanos, () -> {
-                ByteBuf result =
-                        allocateBuffer(spans.stream().mapToInt(Span::length).sum());
+            int byteCount = spans.stream().mapToInt(Span::length).sum();
+            scheduleOperation(queuedNanos + queueTransfer(byteCount), () -> {
+                ByteBuf result = allocateBuffer(byteCount);
                 for (Span span : spans) {
                     StoredFile file = files.getOrDefault(span.fileName(), new StoredFile());
                     int position = (int) Math.min(span.position(), file.length);
@@ -330,6 +337,21 @@ public final class SimulatedDisk {
             writesByFileName.clear();
         }
 
+        private void scheduleWrite(String queueName, Deque<PendingWrite> writes) {
+            scheduleOperation(
+                    queueTransfer(writes.element().buffer.readableBytes()), () -> completeWrite(queueName, writes));
+        }
+
+        /** Returns the time until the device has transferred {@code byteCount} further bytes. */
+        private long queueTransfer(int byteCount) {
+            if (bytesPerSecond == 0) {
+                return 0;
+            }
+            long nowNanos = world.getNanos();
+            transfersEndNanos = Math.max(transfersEndNanos, nowNanos) + byteCount * 1_000_000_000L / bytesPerSecond;
+            return transfersEndNanos - nowNanos;
+        }
+
         private void completeWrite(String queueName, Deque<PendingWrite> writes) {
             PendingWrite write = writes.element();
             if (failNextSync || failingSyncs) {
@@ -347,7 +369,7 @@ public final class SimulatedDisk {
             if (writes.isEmpty()) {
                 writesByFileName.remove(queueName);
             } else {
-                scheduleOperation(() -> completeWrite(queueName, writes));
+                scheduleWrite(queueName, writes);
             }
             byte[] bytes = ByteBufUtil.getBytes(write.buffer);
             write.buffer.release();

@@ -33,9 +33,14 @@ final class EntryFetcher {
 
     private static final int MAX_HEDGE_BYTES = 4 << 20;
 
+    /** The wait is at least this multiple of the duration of a recent read. Otherwise saturated disks would each serve every read. */
+    private static final int HEDGE_DURATION_FACTOR = 3;
+
     private final LogContext context;
     private final LongConsumer onTruncated;
     private final Map<Integer, Long> slowNanosByNodeId = new TreeMap<>();
+    private long lastDurationNanos;
+    private long lastSuccessNanos;
 
     /** {@code onTruncated} receives the start index of a replica that has discarded the requested entry. */
     EntryFetcher(LogContext context, LongConsumer onTruncated) {
@@ -68,6 +73,14 @@ final class EntryFetcher {
     private boolean wasSlow(int nodeId) {
         Long slowNanos = slowNanosByNodeId.get(nodeId);
         return slowNanos != null && context.loop.getNanos() - slowNanos < context.config.replicaTimeoutNanos();
+    }
+
+    private long computeHedgeDelayNanos(int maxBytes) {
+        long timeoutNanos = context.config.replicaTimeoutNanos();
+        long minNanos = context.config.tickNanos() / 2 + HEDGE_NANOS_PER_BYTE * Math.min(maxBytes, MAX_HEDGE_BYTES);
+        return context.loop.getNanos() - lastSuccessNanos < timeoutNanos
+                ? Math.max(minNanos, Math.min(HEDGE_DURATION_FACTOR * lastDurationNanos, timeoutNanos / 2))
+                : minNanos;
     }
 
     private final class Fetch {
@@ -106,15 +119,14 @@ final class EntryFetcher {
                 return;
             }
             int nodeId = nodeIds.next();
+            long startNanos = context.loop.getNanos();
             pendingCount++;
             context.sendRequest(
                     nodeId,
                     new ReadEntries(context.createOrigin(nodeId), writerEpoch, range, maxBytes),
                     () -> !finished,
-                    result -> handleResult(nodeId, result));
-            long delayNanos =
-                    context.config.tickNanos() / 2 + HEDGE_NANOS_PER_BYTE * Math.min(maxBytes, MAX_HEDGE_BYTES);
-            hedgeTimer = context.schedule(delayNanos, () -> {
+                    result -> handleResult(nodeId, startNanos, result));
+            hedgeTimer = context.schedule(computeHedgeDelayNanos(maxBytes), () -> {
                 slowNanosByNodeId.put(nodeId, context.loop.getNanos());
                 askNextNode();
             });
@@ -126,9 +138,11 @@ final class EntryFetcher {
             askNextNode();
         }
 
-        private void handleResult(int nodeId, Message result) {
+        private void handleResult(int nodeId, long startNanos, Message result) {
             pendingCount--;
             if (!finished && result instanceof Entries entries && isValid(entries)) {
+                lastSuccessNanos = context.loop.getNanos();
+                lastDurationNanos = lastSuccessNanos - startNanos;
                 finish(entries);
                 return;
             }

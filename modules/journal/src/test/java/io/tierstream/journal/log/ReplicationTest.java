@@ -303,11 +303,28 @@ class ReplicationTest {
     void asksForTruncationWhenHalfTheSpaceIsUsed() {
         owner.obeysTruncationRequests = false;
         cluster.commitEntries(owner, 20, 20_000);
+        assertThat(collectRequestedIndexesWhileIdle()).isEmpty();
+        cluster.commitEntries(owner, 5, 20_000);
+        assertThat(collectRequestedIndexesWhileIdle()).isNotEmpty().allMatch(index -> index < 10);
+    }
+
+    @Test
+    void asksForTruncationWhenAnotherSecondOfAppendsWouldUseHalfTheSpace() {
+        owner.obeysTruncationRequests = false;
+        cluster.commitEntries(owner, 10, 20_000);
         cluster.world.runFor(Duration.ofMillis(200));
         assertThat(owner.requestedIndexes).isEmpty();
         cluster.commitEntries(owner, 5, 20_000);
         cluster.world.runFor(Duration.ofMillis(200));
         assertThat(owner.requestedIndexes).isNotEmpty().allMatch(index -> index < 10);
+    }
+
+    /** Returns the requests that the replicas repeat once they expect no further appends. */
+    private List<Long> collectRequestedIndexesWhileIdle() {
+        cluster.world.runFor(Duration.ofMillis(1100));
+        owner.requestedIndexes.clear();
+        cluster.world.runFor(Duration.ofMillis(400));
+        return owner.requestedIndexes;
     }
 
     @Test

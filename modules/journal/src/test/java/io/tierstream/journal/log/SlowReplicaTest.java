@@ -34,6 +34,19 @@ class SlowReplicaTest {
         assertThat(owner.log.getAwaitedCondition()).isEmpty();
     }
 
+    @Test
+    void readsFromEquallySlowDisksGoToOneReplicaAfterTheFirst() {
+        cluster.commitEntries(owner, 1, 100);
+        cluster.nodes.forEach(node -> node.disk.setSpanReadDuration(Duration.ofMillis(100)));
+
+        for (int readIndex = 0; readIndex < 20; readIndex++) {
+            assertThat(awaitRead(startRead(1), Duration.ofSeconds(1))).isOne();
+        }
+
+        assertThat(cluster.nodes.stream().mapToLong(node -> node.disk.getReadBytes()).sum())
+                .isLessThanOrEqualTo((20 + 2) * 100);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {5, 50})
     void aReadEndsHoweverSlowTheDisksAre(int readSeconds) {
