@@ -31,7 +31,8 @@ class BacklogDrainTest {
     private static final int EVENT_BYTES = 40_000;
     private static final Duration MAX_LATENCY = Duration.ofMillis(250);
     private static final Duration STEP = Duration.ofMillis(2);
-    private static final long APPENDED_BYTES_PER_SECOND = EVENT_BYTES * Duration.ofSeconds(1).dividedBy(STEP);
+    private static final long APPENDED_BYTES_PER_SECOND =
+            EVENT_BYTES * Duration.ofSeconds(1).dividedBy(STEP);
 
     private final SimulatedWorld world = new SimulatedWorld(1);
     private SimulatedCluster cluster;
@@ -46,13 +47,17 @@ class BacklogDrainTest {
         runLoad(Duration.ofSeconds(1));
         cluster.getObjectStore().setOutage(true);
         runLoad(Duration.ofSeconds(3));
-        assertThat(Duration.ofNanos(maxLatencyNanos)).as("latency during the outage").isLessThan(MAX_LATENCY);
+        assertThat(Duration.ofNanos(maxLatencyNanos))
+                .as("latency during the outage")
+                .isLessThan(MAX_LATENCY);
 
         cluster.getObjectStore().setOutage(false);
         runLoad(Duration.ofSeconds(2));
         awaitResult(writer.flush());
 
-        assertThat(Duration.ofNanos(maxLatencyNanos)).as("latency during the drain").isLessThan(MAX_LATENCY);
+        assertThat(Duration.ofNanos(maxLatencyNanos))
+                .as("latency during the drain")
+                .isLessThan(MAX_LATENCY);
     }
 
     private void runLoad(Duration duration) {
@@ -84,8 +89,9 @@ class BacklogDrainTest {
         List<Bytes> splitKeys = IntStream.range(1, SEGMENT_COUNT)
                 .mapToObj(index -> Bytes.wrap(new byte[] {(byte) index}))
                 .toList();
-        awaitResult(new AdminOperations(client).createStream(
-                STREAM_NAME, new StreamConfig(Routing.ORDERED, 1_000_000, 0, Priority.NORMAL), splitKeys));
+        awaitResult(new AdminOperations(client)
+                .createStream(
+                        STREAM_NAME, new StreamConfig(Routing.ORDERED, 1_000_000, 0, Priority.NORMAL), splitKeys));
         writer = awaitResult(new WriterFactory(client, Duration.ZERO).openWriter(STREAM_NAME, WriterOptions.DEFAULT));
     }
 

@@ -43,7 +43,9 @@ class SlowReplicaTest {
             assertThat(awaitRead(startRead(1), Duration.ofSeconds(1))).isOne();
         }
 
-        assertThat(cluster.nodes.stream().mapToLong(node -> node.disk.getReadBytes()).sum())
+        assertThat(cluster.nodes.stream()
+                        .mapToLong(node -> node.disk.getReadBytes())
+                        .sum())
                 .isLessThanOrEqualTo((20 + 2) * 100);
     }
 
