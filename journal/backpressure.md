@@ -47,6 +47,29 @@ With a 128 MiB journal and 16 MB/s, the `recovery` phase often did not end: in t
 - Every brief shortage reset the ramp to the container's equal share. The ramp now shrinks during a shortage as fast as it grows after it.
   With both, 15 of 15 runs on 2 and 4 cores finished, in 76 to 109 s in all.
 
+## A catch-up that a slow stream interrupted
+
+With the same 128 MiB and 16 MB/s, the `recovery` phase later grew from 34 s to 90 s, and to 110 and 113 s on a busy machine, at 1.4 times the offered rate.
+
+A log of the pacer showed a cycle of 2.3 s. The dispatch stream's window stays open, and pins every file. Replicas asked for truncation once half of the journal was used,
+and tiering that window then took about a second: a PUT, the fence's PUT and a commit. At 40 MB/s, the 17 MB down to the pacing level last only 0.4 s. The rate then fell from 40 MB/s
+to 0.7 MB/s, which is one container's equal share of the remaining space, and writers waited out their delays while the space had already returned.
+
+The segment target's rise from 4 to 16 MB/s probably exposed this, by leaving the whole load in one container. The earlier build was not run again.
+
+Acknowledged events/s in the first 15 s after an outage, in the simulator, at 2,000 offered. About 4 s of them are the ramp.
+
+| Version | One segment | Eight segments |
+| --- | --- | --- |
+| Before | 2,905 | 4,205 |
+| The paced rate follows the container's part of the used space (not adopted) | 2,937 | 4,072 |
+| Replicas add the last second's writes, up to a quarter of the capacity, to the space that they ask for | 3,792 | 3,900 |
+| Both | 3,995 | 3,985 |
+
+With syncs of up to 20 ms instead of 3, the adopted change raised one segment from 2,456 to 3,897, and two from 2,814 to 3,807. `CatchUpRateTest` has a quarter of this size, and went from 0.9 to 1.7 times its offered rate.
+
+**Wrong guesses:** the surge window, the turns of paused connections and the writer's larger window. Between the shortages the container accepted its full paced rate.
+
 ## A full journal
 
 - **Reads.** The ownership check of a bounded read was an empty log entry, which a full journal refuses. A round trip on the append

@@ -354,8 +354,8 @@ with 8 writer threads in the generator. Times are in milliseconds.
 The second run was ended during its verification, so its figures are the longest appends that the generator logged, which it samples. A recovery took 190 to 300 ms, half of it the replay. The rest
 of a stall is detection and the resend, in which a writer's window grows again from one request.
 
-**Open: the drain.** When the cap was lifted on a backlog of 15 GB, journal syncs took up to 700 ms. A backlog is read back as fast as uploads complete, whatever that does to commits. That the reads
-cause the slow syncs is a guess.
+**Open: the drain.** When the cap was lifted on a backlog of 15 GB, journal syncs took up to 700 ms. A backlog is read back as fast as uploads complete, whatever that does to commits.
+[backlog-reads-delay-appends](bugs/backlog-reads-delay-appends.md) has the causes in smaller runs, one of which is fixed.
 
 ## Runs on release 0.1.0
 
