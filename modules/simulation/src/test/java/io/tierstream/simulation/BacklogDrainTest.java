@@ -46,7 +46,7 @@ class BacklogDrainTest {
         startCluster();
         runLoad(Duration.ofSeconds(1));
         cluster.getObjectStore().setOutage(true);
-        runLoad(Duration.ofSeconds(3));
+        runLoad(Duration.ofSeconds(8));
         assertThat(Duration.ofNanos(maxLatencyNanos))
                 .as("latency during the outage")
                 .isLessThan(MAX_LATENCY);
@@ -77,7 +77,7 @@ class BacklogDrainTest {
 
     private void startCluster() {
         ClusterConfig small = ScriptedCluster.createConfig(3, StoreConfig.createDefault(32 << 20));
-        JournalConfig journal = JournalConfig.createDefault(3, 256 << 20);
+        JournalConfig journal = JournalConfig.createDefault(3, 512 << 20);
         cluster = new SimulatedCluster(
                 world,
                 new ClusterConfig(3, 3, 1, small.controller(), journal, small.store(), small.historyMemoryBytes()));
