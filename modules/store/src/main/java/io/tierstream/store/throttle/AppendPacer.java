@@ -5,9 +5,10 @@ import java.util.concurrent.TimeUnit;
 /**
  * The rate limit on one priority's appends to one container. Not thread-safe.
  *
- * <p>Pacing starts when journal space is short. The rate would use the remaining space in {@link #HORIZON_SECONDS}, so it
- * settles at the rate at which tiering frees space, and decays to zero during an outage. Pacing continues until the writers
- * have caught up, at no more than a multiple of their earlier rate: their backlog would otherwise saturate the cluster.
+ * <p>Pacing starts when journal space is short. The rate falls to the one that would use the remaining space in
+ * {@link #HORIZON_SECONDS}, so it settles at the rate at which tiering frees space, and decays to zero during an outage. Pacing
+ * continues until the writers have caught up, at no more than a multiple of their earlier rate: their backlog would otherwise
+ * saturate the cluster.
  */
 final class AppendPacer {
     /** Writers are delayed by at most this long; beyond it, batches are refused. */
@@ -48,6 +49,9 @@ final class AppendPacer {
     private double bytesPerSecond;
     private long lastLimitedNanos;
 
+    /** The admissible bytes when space was last not short. */
+    private long ampleBytes = Long.MAX_VALUE;
+
     /** The time at which the rate has covered every accepted batch. */
     private long coveredNanos;
 
@@ -86,7 +90,19 @@ final class AppendPacer {
         rampBytesPerSecond = pacing
                 ? Math.min(catchUpBytesPerSecond * catchUpGrowth, Math.max(spaceRate, rampBytesPerSecond * rampFactor))
                 : peakBytesPerSecond;
-        bytesPerSecond = spaceShort ? Math.min(spaceRate, rampBytesPerSecond) : rampBytesPerSecond;
+        ampleBytes = spaceShort ? ampleBytes : admissibleBytes;
+        bytesPerSecond = spaceShort
+                ? Math.min(Math.max(spaceRate, scaleRampRate(admissibleBytes)), rampBytesPerSecond)
+                : rampBytesPerSecond;
+    }
+
+    /**
+     * Lowers the rate continuously as a shortage deepens. A busy container's rate far exceeds that of its equal share of the space, and
+     * a step to the latter would delay its writers for much longer than a brief shortage lasts.
+     */
+    private double scaleRampRate(long admissibleBytes) {
+        double remainingFraction = Math.clamp((double) admissibleBytes / Math.max(ampleBytes, 1), 0, 1);
+        return rampBytesPerSecond * remainingFraction * remainingFraction;
     }
 
     boolean isPacing(long atNanos) {

@@ -56,6 +56,16 @@ class AppendPacerTest {
         assertThat(sendBatches(1, 1_000_000_000, false, 4_000_000)).isGreaterThan(7_000_000);
     }
 
+    @Test
+    void lowersTheRateWithTheDepthAndTheDurationOfAShortage() {
+        sendBatches(5, 10_000_000, false, 2_000_000);
+
+        assertThat(sendBatches(1, 10_000_000, true, 1_900_000)).isBetween(6_000_000L, 9_000_000L);
+        assertThat(sendBatches(1, 10_000_000, true, 1_000_000)).isBetween(1_000_000L, 1_500_000L);
+        sendBatches(5, 10_000_000, true, 1_000_000);
+        assertThat(sendBatches(1, 10_000_000, true, 1_000_000)).isBetween(240_000L, 260_000L);
+    }
+
     /** Sends as a writer that obeys each delay, and returns the accepted bytes. */
     private long sendBatches(int seconds, long offeredBytesPerSecond, boolean spaceShort, long admissibleBytes) {
         long acceptedBytes = 0;
