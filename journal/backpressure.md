@@ -63,10 +63,23 @@ Acknowledged events/s in the first 15 s after an outage, in the simulator, at 2,
 | --- | --- | --- |
 | Before | 2,905 | 4,205 |
 | The paced rate follows the container's part of the used space (not adopted) | 2,937 | 4,072 |
-| Replicas add the last second's writes, up to a quarter of the capacity, to the space that they ask for | 3,792 | 3,900 |
+| Earlier truncation: replicas add the last second's writes, up to a quarter of the capacity, to the space that they ask for | 3,792 | 3,900 |
 | Both | 3,995 | 3,985 |
 
-With syncs of up to 20 ms instead of 3, the adopted change raised one segment from 2,456 to 3,897, and two from 2,814 to 3,807. `CatchUpRateTest` has a quarter of this size, and went from 0.9 to 1.7 times its offered rate.
+With syncs of up to 20 ms instead of 3, the earlier truncation raised one segment from 2,456 to 3,897, and two from 2,814 to 3,807. `CatchUpRateTest` has a quarter of this size, and went from 0.9 to 1.7 times its offered rate.
+
+On processes that was not enough: where CPU is short, uploads take longer, and shortages of under 0.5 s still cost a second each. So the rate now also falls continuously, with the square of
+the remaining part of the space between the pacing and refusal levels. That also shortens the slow end of a filling journal. Single runs without `--kill-node`, two at a time, at a load average of 75 to 150:
+
+| Version | `outage_until_full` | `recovery` | Its tiering rate / offered rate |
+| --- | --- | --- | --- |
+| Before | 13 s | 43 s | 1.32 |
+| Earlier truncation | 11 s | 25 s | 1.54 |
+| Continuous rate | 5 s | 19 s | 1.36 |
+| Both | 5 s | 16 s | 1.49 |
+
+The last column includes about 5 s of uploads in backoff and of the ramp, which weigh more in a short phase. With only the earlier truncation, a run with `--kill-node` failed at a load average of 170:
+the node took 58 s to return, and the larger backlog did not drain within 120 s.
 
 **Wrong guesses:** the surge window, the turns of paused connections and the writer's larger window. Between the shortages the container accepted its full paced rate.
 
@@ -113,7 +126,7 @@ encoding, transfer and latency together. That rate is calculated, not measured. 
 The last 7% is for the records that let truncation advance. Each container tells its replicas how much its chunk commits and next
 checkpoint need, and the levels rise by the sum, up to a third of the capacity.
 
-- **Paced.** The container accepts a batch, and asks its writer to wait up to 1 s before the next one to that segment. The rate would use
+- **Paced.** The container accepts a batch, and asks its writer to wait up to 1 s before the next one to that segment. The rate falls to the one that would use
   the space that remains above the refusal level in 4 s, so it follows what the object store accepts. Other streams on the same
   connection are not delayed. Kafka producers cannot be paced, and are refused above the same rate.
 - **Refused.** The error is retryable, and the client retries it. Once the writer's buffer is full, `append` blocks.
