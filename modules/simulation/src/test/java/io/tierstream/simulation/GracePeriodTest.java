@@ -11,6 +11,8 @@ import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.group.GroupMember;
 import io.tierstream.client.group.GroupOperations;
+import io.tierstream.client.latest.LatestReader;
+import io.tierstream.client.partition.LayoutCache;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
@@ -18,6 +20,7 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,6 +61,27 @@ class GracePeriodTest {
         appendEventsFor(GRACE_PERIOD.multipliedBy(2).plusSeconds(5));
 
         assertGroupExpired();
+    }
+
+    /** A lookup uses a cached layout, whose start time can be earlier than the stream's. */
+    @Test
+    void latestEventBeforeTheStartTimeCanBeReturnedOnlyUntilItExpires() {
+        Bytes key = Bytes.ofUtf8("b");
+        scenario.appendEvents(STREAM_NAME, List.of(key));
+        var earlyLayouts = new LayoutCache(scenario.getClient());
+        var lateLayouts = new LayoutCache(scenario.getClient());
+        Event event = findLatestEvent(earlyLayouts, key).orElseThrow();
+        assertThat(findLatestEvent(lateLayouts, key)).isPresent();
+        while (fetchLayout().startTimeMicros() <= event.appendTimeMicros()) {
+            appendEventsFor(APPEND_INTERVAL);
+        }
+
+        assertThat(fetchLayout().expiryTimeMicros()).isLessThanOrEqualTo(event.appendTimeMicros());
+        assertThat(findLatestEvent(earlyLayouts, key).map(Event::offset)).contains(event.offset());
+        assertThat(findLatestEvent(new LayoutCache(scenario.getClient()), key)).isEmpty();
+
+        appendEventsFor(GRACE_PERIOD.multipliedBy(2).plusSeconds(5));
+        assertThat(findLatestEvent(lateLayouts, key)).isEmpty();
     }
 
     @Test
@@ -108,6 +132,10 @@ class GracePeriodTest {
                 .positions()
                 .getFirst()
                 .offset();
+    }
+
+    private Optional<Event> findLatestEvent(LayoutCache layouts, Bytes key) {
+        return scenario.awaitResult(LatestReader.findEvent(scenario.getClient(), layouts, STREAM_NAME, key));
     }
 
     private Layout fetchLayout() {
