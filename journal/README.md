@@ -105,6 +105,8 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 - [Checking the promises on real processes](chaos.md)
 - [A second, independent checker](checker.md)
 - [The reproduction scripts of earlier bugs](reproduction-cases.md)
+- [Power cuts on separate machines](power-cuts.md)
+- [Opening the data of the three releases](released-data.md)
 - [Review against S3, Parquet and Netty](dependency-review.md)
 - [The object store emulator](object-store-emulator.md)
 - [The time of `bin/test`](test-time.md)
