@@ -2,7 +2,7 @@
 
 **Question.** `FormatSampleTest` opens small samples that test code wrote. Does format 4 also open what the programs of each release store, and does the last release's example still run?
 
-**Answer.** Yes, at `ea9fe422`. Nothing had to be fixed.
+**Answer.** Yes, at `ea9fe422` and again at `8259875f`. Nothing had to be fixed.
 
 ## Data
 
