@@ -53,4 +53,6 @@ The last run reported `expiry` once: a lookup of the latest events, on the strea
 
 A limit moves the start time, and the events before it expire one to two grace periods later. A lookup filters by the start time of its cached layout, and the container by the expiry time.
 So a lookup can return a key's last event during the grace period, as the manual permits, while the checker took the start time for the expiry.
-`GracePeriodTest.latestEventBeforeTheStartTimeCanBeReturnedOnlyUntilItExpires` reproduces that. The run did not record the expiry time, so it is the probable cause and not a proven one. The run was not repeated.
+`GracePeriodTest.latestEventBeforeTheStartTimeCanBeReturnedOnlyUntilItExpires` reproduces that. The run did not record the expiry time, so it is the probable cause and not a proven one.
+The checker now compares a lookup with the confirmed expiry time, and every other read with the start time (`ff08e76d`). A second model tester reviewed that, and found that a reported expiry time could excuse an early expiry (`9e41b1db`).
+The power cuts were not repeated with the corrected check.
