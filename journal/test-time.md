@@ -47,7 +47,8 @@ These changes were chosen from class times on 12 saturated cores, which rank the
 
 - **The server's tests have a stage.** Maven started them only after the controller's, which took 481 s, 343 of them in `TokenVerificationTest`. They then took 320 s, 265 of them in
   `FormatSampleTest`. All 342 passed at a load average above 100, so they run beside the other unit tests and not beside the multi-process ones.
-- **The sweep uses every core,** with the same 256 MiB of heap for each thread. It ran alone on eight.
+- **The sweep uses every core,** with the same 256 MiB of heap for each thread. It ran alone on eight, and its 2,000 seeds take about 3,000 CPU seconds.
+- **Spark has six threads instead of two.** The test's load is unchanged, and still grows while Spark reads. The class then took 240 s in one run, without a run of the old setting beside it.
 - **The long fault runs have six JVMs again.** Two had been given up for the sweep, which no longer runs beside them.
 - **The class order is fixed,** so that `SparkTableIT` and `FormatSampleTest` start early. Surefire's order by past run time needs a statistics file, which a fresh clone lacks.
 - **`bin/test --all` builds once.** `bin/check-upgrade` builds only the patched copy, which it needs.

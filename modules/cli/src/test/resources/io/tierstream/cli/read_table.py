@@ -43,7 +43,7 @@ def create_spark_reader() -> Callable[..., Snapshot]:
     from pyspark.sql import SparkSession
 
     spark = (
-        SparkSession.builder.master("local[2]")
+        SparkSession.builder.master("local[6]")
         .config("spark.jars", os.environ["TIERSTREAM_SPARK_JARS"])
         .config("spark.ui.enabled", "false")
         .config("spark.ui.showConsoleProgress", "false")
