@@ -39,7 +39,7 @@ was dropped, and no limit changed. Running the deterministic tests beside the mu
 
 The sweep first ran beside the long fault runs. On a machine that lost 25 to 47% of its CPU to other tenants, two runs then had two timeouts each, in four different classes, so the stages now run in sequence.
 `bin/test` took 16 minutes there, and misses its 10. `BenchTieringIT.losesNothingAndServesReadsThroughAFailoverWithAFullJournal` exceeded its 180 s there too. Its command takes 112 and 113 s on a quiet machine, against 77 s
-for the whole test on `e13f6bd6`. Half of that is the drain of the writers' backlog; why it has become slower is not known.
+for the whole test on `e13f6bd6`. Half of that is the drain of the writers' backlog; [backpressure.md](backpressure.md#a-catch-up-that-a-slow-stream-interrupted) has the cause. With its fix, one run of the test took 75 s at a load average of about 50.
 
 ## Shorter chains
 
