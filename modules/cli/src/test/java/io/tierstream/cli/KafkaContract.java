@@ -2,18 +2,27 @@ package io.tierstream.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -98,6 +107,20 @@ abstract class KafkaContract {
     }
 
     @Test
+    void storesAJavaBatchTwiceIfADisconnectFailsAnExpiredOne() throws Exception {
+        createTopic("java-expired");
+
+        checkDuplicateAfterDeliveryTimeout("java-expired");
+    }
+
+    @Test
+    void storesJavaBatchesOnceIfTheirDeliveryTimeoutOutlastsTheOutage() throws Exception {
+        createTopic("java-retried");
+
+        checkRetriesWithinDeliveryTimeout("java-retried");
+    }
+
+    @Test
     void appliesThePositionOfASeekToARecreatedTopic() throws Exception {
         var partition = new TopicPartition("seek", 0);
         createTopic("seek");
@@ -135,6 +158,59 @@ abstract class KafkaContract {
         }
 
         assertThat(readValues("stopped")).hasSize(1);
+    }
+
+    /**
+     * The Java client starts a new epoch and renumbers its unanswered batches if an error reaches a batch whose delivery timeout has
+     * passed since the last expiry check. The callback of an earlier batch delays the next check until then.
+     */
+    void checkDuplicateAfterDeliveryTimeout(String topic) throws Exception {
+        Duration timeout = Duration.ofSeconds(8);
+        var secondBatchExpiry = new CompletableFuture<Void>();
+        try (var proxy = new KafkaProxy(getLeader().address());
+                var producer = createProducer(proxy, timeout)) {
+            producer.send(new ProducerRecord<>(topic, "answered")).get();
+            proxy.dropResponses();
+            var _ = producer.send(new ProducerRecord<>(topic, "a"), (_, _) -> {
+                secondBatchExpiry.join();
+                proxy.resetConnections();
+            });
+            Thread.sleep(timeout.dividedBy(4));
+            Future<RecordMetadata> expired = producer.send(new ProducerRecord<>(topic, "b"));
+            var _ = secondBatchExpiry.completeOnTimeout(null, timeout.toMillis() + 100, TimeUnit.MILLISECONDS);
+            Thread.sleep(timeout.dividedBy(2));
+
+            producer.send(new ProducerRecord<>(topic, "c")).get();
+
+            assertThatThrownBy(expired::get).hasCauseInstanceOf(RetriableException.class);
+        }
+        assertThat(readValues(topic)).containsExactly("answered", "a", "b", "c", "c");
+    }
+
+    /** Loses the same responses as {@link #checkDuplicateAfterDeliveryTimeout}. */
+    void checkRetriesWithinDeliveryTimeout(String topic) throws Exception {
+        try (var proxy = new KafkaProxy(getLeader().address());
+                var producer = createProducer(proxy, KafkaClients.TIMEOUT)) {
+            producer.send(new ProducerRecord<>(topic, "answered")).get();
+            proxy.dropResponses();
+            List<Future<RecordMetadata>> results = new ArrayList<>();
+            for (String value : List.of("a", "b", "c")) {
+                results.add(producer.send(new ProducerRecord<>(topic, value)));
+                waitForRecords(topic, results.size() + 1);
+            }
+
+            proxy.resetConnections();
+
+            assertThat(results).allSatisfy(result -> assertThat(result).succeedsWithin(KafkaClients.TIMEOUT));
+        }
+        assertThat(readValues(topic)).containsExactly("answered", "a", "b", "c");
+    }
+
+    private static KafkaProducer<String, String> createProducer(KafkaProxy proxy, Duration timeout) {
+        int timeoutMillis = (int) timeout.toMillis();
+        return new KafkaClients(proxy.getAddress().toString(), Map.of())
+                .createProducer(Map.of(
+                        "linger.ms", 0, "request.timeout.ms", timeoutMillis, "delivery.timeout.ms", timeoutMillis));
     }
 
     /** Creates a topic, and returns a connection that has stored one record with {@code acks=0}, which uses the quota of {@code duration}. */

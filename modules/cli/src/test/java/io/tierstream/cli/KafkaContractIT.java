@@ -3,6 +3,7 @@ package io.tierstream.cli;
 import io.tierstream.protocol.model.StreamConfig;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class KafkaContractIT extends KafkaContract {
@@ -10,6 +11,15 @@ class KafkaContractIT extends KafkaContract {
     static final ClusterExtension CLUSTER = new ClusterExtension(3, Map.of());
 
     private static final StreamConfig CONFIG = StreamConfig.DEFAULT.withPartitions(1);
+
+    @Test
+    void storesAJavaBatchTwiceInAnOrderedStreamOnlyAfterADeliveryTimeout() throws Exception {
+        CLUSTER.getClient().getAdmin().createStream("ordered-expired", StreamConfig.DEFAULT, List.of());
+        CLUSTER.getClient().getAdmin().createStream("ordered-retried", StreamConfig.DEFAULT, List.of());
+
+        checkDuplicateAfterDeliveryTimeout("ordered-expired");
+        checkRetriesWithinDeliveryTimeout("ordered-retried");
+    }
 
     @Override
     KafkaClients getClients() {
