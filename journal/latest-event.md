@@ -55,4 +55,7 @@ Untried: an ownership lease in place of the confirmation, skipping the scan for 
 
 `LatestActor` runs in 40% of the simulator's streams, and its results are compared with the final read. `LatestEventTest` compares lookups with a scan through truncations, restarts, restores and tables that
 overflow, and `FormatSampleTest` does so on the data of every release. All four planted bugs were found: no wait for the index (20 of 200 seeds),
-no successors in an answer (37), no confirmation of the ownership (1), and no rebuilding after a restore (`LatestEventTest`). The limit of 1,000,000 keys has no test.
+no successors in an answer (37), no confirmation of the ownership (1), and no rebuilding after a restore (`LatestEventTest`).
+
+`LatestEventTest` also fills one container's index with 1,000,000 keys. The index refused updates of its own keys at exactly that count, although the manual says beyond it; no answer was wrong.
+The count is checked before each read of slices, so the batch that exceeds it is still indexed, and lookups fail from the next tiered slice on. The first version of the test measured nothing, because the load split the stream.

@@ -1,5 +1,6 @@
 package io.tierstream.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,8 @@ import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.RestoreMessage;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.simulation.history.BucketChecker;
@@ -20,6 +23,7 @@ import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.config.StoreConfig;
 import io.tierstream.store.index.IndexEntry;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +41,9 @@ class LatestEventTest {
     private static final String STREAM_NAME = "fleet";
     private static final List<Bytes> KEYS =
             Stream.of("a", "b", "c", "d", "e", "f").map(Bytes::ofUtf8).toList();
+
+    /** As in docs/latest.md. */
+    private static final int MAX_INDEXED_KEY_COUNT = 1_000_000;
 
     private RestoreScenario scenario = new RestoreScenario(1, Duration.ofSeconds(1), 3);
     private LayoutCache layouts = new LayoutCache(scenario.getClient());
@@ -167,6 +174,47 @@ class LatestEventTest {
     }
 
     @Test
+    void answersUpToTheLimitOfIndexedKeysAndFailsBeyondItUntilTheyExpire() {
+        scenario = new RestoreScenario(1, StoreConfig.createDefault(256 << 20), 3);
+        layouts = new LayoutCache(scenario.getClient());
+        // The segment never splits, so one container has all keys.
+        var config = new StreamConfig(Routing.ORDERED, 1_000_000_000, 0, Priority.NORMAL);
+        scenario.awaitResult(scenario.getAdmin().createStream(STREAM_NAME, config, List.of()));
+        for (int first = 0; first < MAX_INDEXED_KEY_COUNT; first += 100_000) {
+            appendAndFlush(IntStream.range(first, first + 100_000)); // Each value is the count of earlier events.
+        }
+        assertThat(findValue(0)).contains(0);
+        assertThat(findValue(MAX_INDEXED_KEY_COUNT - 1)).contains(MAX_INDEXED_KEY_COUNT - 1);
+
+        appendAndFlush(IntStream.of(1));
+        restartCluster(); // Empties the table of recent events.
+        assertThat(findValue(1)).as("an update at the limit").contains(MAX_INDEXED_KEY_COUNT);
+        assertThat(findValue(MAX_INDEXED_KEY_COUNT)).isEmpty();
+
+        appendAndFlush(IntStream.of(MAX_INDEXED_KEY_COUNT));
+        restartCluster();
+        assertThat(findValue(0)).as("after the update that exceeds the limit").contains(0);
+        Instant startTime = scenario.getWallTime();
+        scenario.world.runFor(Duration.ofSeconds(1));
+        appendAndFlush(IntStream.of(2, MAX_INDEXED_KEY_COUNT + 1));
+        restartCluster();
+        for (int keyIndex : List.of(0, 2, MAX_INDEXED_KEY_COUNT + 1)) {
+            assertThatThrownBy(() -> findValue(keyIndex))
+                    .matches(error -> Completions.hasCode(error, ErrorCode.INVALID_ARGUMENT))
+                    .hasMessageContainingAll("keyCount=1000001", "limited to 1000000");
+        }
+        assertThatThrownBy(this::readLatestEvents)
+                .matches(error -> Completions.hasCode(error, ErrorCode.INVALID_ARGUMENT));
+        scenario.appendEvents(STREAM_NAME, List.of(createKey(3)));
+        assertThat(findValue(3)).as("an untiered event").contains(MAX_INDEXED_KEY_COUNT + 4);
+
+        scenario.awaitResult(scenario.getAdmin().truncateStream(STREAM_NAME, startTime));
+        assertThat(findValue(0)).isEmpty();
+        assertThat(findValue(2)).contains(MAX_INDEXED_KEY_COUNT + 2);
+        assertLookupsMatchScan();
+    }
+
+    @Test
     void findsAKeyOfAPartitionedStream() {
         StreamConfig config = StreamConfig.DEFAULT.withPartitions(4);
         scenario.awaitResult(scenario.getAdmin().createStream(STREAM_NAME, config, List.of()));
@@ -212,14 +260,34 @@ class LatestEventTest {
             assertThat(findEvent(key).map(LatestEventTest::describeEvent))
                     .isEqualTo(Optional.ofNullable(expected.get(key)));
         }
-        List<Event> events = ScriptedCluster.collectEvents(
+        assertThat(readLatestEvents().stream()
+                        .map(LatestEventTest::describeEvent)
+                        .toList())
+                .isEqualTo(List.copyOf(expected.values()));
+    }
+
+    private List<Event> readLatestEvents() {
+        return ScriptedCluster.collectEvents(
                 scenario.world,
                 scenario.getClient(),
                 listener -> LatestReader.open(
                                 scenario.getClient(), layouts, STREAM_NAME, ReaderOptions.DEFAULT, listener)
                         .thenApply(reader -> reader::close));
-        assertThat(events.stream().map(LatestEventTest::describeEvent).toList())
-                .isEqualTo(List.copyOf(expected.values()));
+    }
+
+    private void appendAndFlush(IntStream keyIndexes) {
+        scenario.appendEvents(
+                STREAM_NAME, keyIndexes.mapToObj(LatestEventTest::createKey).toList());
+        flushStream();
+    }
+
+    private static Bytes createKey(int keyIndex) {
+        return Bytes.ofUtf8(Integer.toString(10_000_000 + keyIndex));
+    }
+
+    private Optional<Integer> findValue(int keyIndex) {
+        return findEvent(createKey(keyIndex))
+                .map(event -> Integer.valueOf(new String(Objects.requireNonNull(event.value()), UTF_8)));
     }
 
     private Optional<Event> findEvent(Bytes key) {

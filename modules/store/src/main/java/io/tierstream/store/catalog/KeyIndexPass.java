@@ -198,7 +198,7 @@ final class KeyIndexPass {
     }
 
     private CompletableFuture<Void> readSlices(Segment segment, List<Slice> slices, long endOffset) {
-        if (state.keyCount() >= KeyIndex.MAX_KEY_COUNT && !slices.isEmpty()) {
+        if (state.keyCount() > KeyIndex.MAX_KEY_COUNT && !slices.isEmpty()) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
                     "stream='%s' has keyCount=%d in one container, and the index of latest events is limited to %d"
