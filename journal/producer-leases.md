@@ -32,7 +32,7 @@ A session that finds an unreleased lease asks all containers for the producer's 
 | One of its sequences names another event | `OUT_OF_ORDER_SEQUENCE_NUMBER`, with nothing sent |
 | It follows a gap | A timeout. If the gap is permanent and the batch is within the lease, it may be stored in part, so it is completed and gets `DUPLICATE_SEQUENCE_NUMBER` |
 | It is older than the session, and no digest was saved | Its fingerprints are looked up |
-| It starts an epoch | It waits until the old lease has expired |
+| It starts an epoch | It waits until the old leases have expired, or their sessions have reported their end |
 
 Exactly-once does not depend on the clock or on a complete lookup. The old session acknowledges only what is stored, segments verify resends by their fingerprints, and
 a lookup that misses events causes only a timeout or the code above. The 2 s only keep a node from storing a batch of an epoch that another has already replaced.
@@ -69,8 +69,20 @@ Two changes followed from that. Records are converted in reused buffers, and par
   That remains possible if a producer changes its node, returns within 2 s to the same connection without any error there, and reuses sequences. The records are then stored, or time out.
   Making every change of node wait for the old lease would exclude it, and add 2 s to each failover.
 
-A model tester saw one batch stored twice, from a Java producer with a delivery timeout of 2.5 s during pauses of nodes. That run had no client log. Later logs show that the client renumbers unanswered batches without
-any refusal from a node, when an error reaches a batch that has expired. That would explain it, but the one case was not traced.
+## A batch that was stored twice
+
+A model tester saw one batch stored twice, from a Java producer with a delivery timeout of 2.5 s during pauses of nodes. That run had no client log, so the case itself cannot be traced.
+
+The client (4.4.0) has two ways to fail a batch at its delivery timeout. Its periodic check keeps the sequences of the other batches. But if an error or a disconnect reaches the batch before that check,
+`Sender.completeBatch` takes the failure for a refusal, starts an epoch, and renumbers every unanswered batch of the partition. `KafkaContract` forces this with a proxy that drops responses: Kafka 4.4.0,
+a partitioned stream and an ordered one all store the last batch twice. With a longer delivery timeout, all store it once.
+
+To look for a second cause, nine Java producers wrote to an ordered, a hashed and a partitioned stream through 210 pauses of one or two nodes, of 1 to 3 s, with delivery timeouts of 1.2 and 2.5 s. A copy of the client
+logged each batch's attempts and the cause of each new epoch. Four batches were stored twice, each after the client's own request timeout had taken that path. No other record was, none that was
+acknowledged was missing, and no key was out of order. The epochs that followed our `OUT_OF_ORDER_SEQUENCE_NUMBER` duplicated nothing. A node's disconnect after a pause and its timeout at a gap, which Kafka
+does not send, started some epochs by the same path, without a duplicate in these runs.
+
+Those runs found [a livelock](bugs/short-request-timeout-livelocks-new-epoch.md) instead.
 
 ## What the simulator found
 

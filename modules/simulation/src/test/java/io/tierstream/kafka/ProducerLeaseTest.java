@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.partition.TableHandle;
 import io.tierstream.kafka.produce.ProducePipeline;
+import io.tierstream.kafka.produce.ProducerPool;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.TableMessage.Table;
@@ -18,11 +19,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An idempotent producer of an ordered stream is acknowledged without an update of its table, and another listener continues it. */
 class ProducerLeaseTest {
@@ -155,6 +158,54 @@ class ProducerLeaseTest {
         listeners.replaceListener(0);
 
         assertThat(produceValues(1, eventCount, List.of(eventCount))).isEqualTo(NONE);
+    }
+
+    /** The killed listener's lease outlasts a request. Each attempt has a new connection, which another event loop serves. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void startsANewEpochOfAProducerWhoseRequestTimeoutIsShorterThanALease(boolean epochForEachAttempt) {
+        produceBatch(0, 0);
+        listeners.replaceListener(0);
+
+        boolean stored = IntStream.rangeClosed(1, 4)
+                .anyMatch(attempt -> produceWithTimeout(
+                        attempt % SimulatedListeners.LISTENER_COUNT,
+                        epochForEachAttempt ? attempt : 1,
+                        Duration.ofSeconds(1)));
+
+        assertThat(stored).isTrue();
+        assertThat(listeners.readValues()).containsExactlyInAnyOrderElementsOf(createValues(0, 2 * BATCH_SIZE));
+    }
+
+    /** The abandoned session has removed the first lease from the table, which still covers a delayed batch of the first epoch. */
+    @Test
+    void refusesADelayedBatchAfterAnAbandonedSessionAndANewEpoch() {
+        produceBatch(0, 0);
+        assertThat(produceWithTimeout(1, 1, Duration.ofMillis(100))).isFalse();
+        listeners.awaitResult(listeners.callListener(1, backend -> {
+            ProducerPool.of(backend).evictIdleState(true); // Closes its session at once.
+            return CompletableFuture.allOf();
+        }));
+        assertThat(listeners.awaitResult(listeners.sendBatch(2, 2, 0, List.of(8))))
+                .isEqualTo(NONE);
+
+        // The new epoch has not reached the segment of this record.
+        assertThat(produceValues(0, BATCH_SIZE, List.of(15))).isNotEqualTo(NONE);
+
+        assertThat(listeners.readValues()).containsExactlyInAnyOrderElementsOf(createValues(0, BATCH_SIZE + 1));
+    }
+
+    /** Sends the second batch at the start of {@code epoch}, and closes its connection. Returns whether it was acknowledged in time. */
+    private boolean produceWithTimeout(int listenerIndex, int epoch, Duration timeout) {
+        var pipeline = new ProducePipeline(
+                new SplittableRandom(listeners.world.getRandom().nextLong()));
+        var response = listeners.sendRequest(
+                listenerIndex,
+                pipeline,
+                listeners.createProduceRequest(0, epoch, 0, createValues(BATCH_SIZE, BATCH_SIZE)));
+        listeners.world.runFor(timeout);
+        pipeline.close();
+        return response.isDone() && response.join().errorCode() == NONE.code();
     }
 
     private void storeTwoBatchesInPart() {

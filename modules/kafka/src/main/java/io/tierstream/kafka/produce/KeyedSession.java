@@ -316,7 +316,11 @@ final class KeyedSession implements ProducerSession {
                     }
                     return stored ? CompletableFuture.allOf() : sendEvents(batch, firstSequence);
                 });
-        lastDispatch = dispatch;
+        lastDispatch = dispatch.whenComplete((_, _) -> {
+            if (hasFailed()) {
+                lease.abandonLease(nextSequence);
+            }
+        });
         lastResult = CompletableFuture.allOf(lastResult, dispatch.thenCompose(Function.identity()))
                 .thenCompose(_ -> {
                     progress.markStored(endSequence);

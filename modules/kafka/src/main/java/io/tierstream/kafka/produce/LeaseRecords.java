@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -38,6 +39,9 @@ final class LeaseRecords {
     /** The ends of earlier sessions' leases, by key. */
     private final Map<String, Long> inheritedEnds;
 
+    /** The keys of {@link #inheritedEnds} before this session has removed any. */
+    private final Set<String> initialKeys;
+
     LeaseRecords(ClusterClient cluster, int containerId, String tableName, Table content) {
         this.cluster = cluster;
         this.containerId = containerId;
@@ -45,6 +49,7 @@ final class LeaseRecords {
         this.ownKey =
                 KEY_PREFIX + Long.toHexString(cluster.getLoop().getRandom().nextLong());
         this.inheritedEnds = decodeEnds(content);
+        this.initialKeys = Set.copyOf(inheritedEnds.keySet());
     }
 
     /** Returns 0 without an inherited lease. */
@@ -69,6 +74,12 @@ final class LeaseRecords {
         });
     }
 
+    /** Returns whether every lease that this session has found in the table has been reported. */
+    CompletableFuture<Boolean> detectEndOfInheritedLeases() {
+        return TableHandle.fetchTable(cluster, containerId, reportTableName)
+                .thenApply(content -> decodeEnds(content).keySet().containsAll(initialKeys));
+    }
+
     /** Returns the changes of the producer's table. {@code ownEndSequence} is 0 if this session has no lease. */
     List<TableEntry> listChanges(long ownEndSequence, long storedEndSequence) {
         List<TableEntry> changes = new ArrayList<>(List.of(encodeEnd(ownKey, ownEndSequence)));
@@ -88,7 +99,10 @@ final class LeaseRecords {
         return changes;
     }
 
-    /** Reports that this session sends nothing from {@code endSequence} on. Without the report, its whole lease counts. */
+    /**
+     * Reports that this session sends nothing from {@code endSequence} on, and that its inherited leases have ended. Without the report, its
+     * whole lease counts.
+     */
     void reportUsage(long endSequence) {
         sendReport(endSequence, MAX_REPORT_ATTEMPT_COUNT);
     }

@@ -22,12 +22,18 @@ final class ProducerLease {
     /** Allows for another node's slower clock. */
     private static final long INHERITED_DURATION_NANOS = DURATION_NANOS + DURATION_NANOS / 20;
 
+    private static final long REPORT_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final int MAX_UNUSED_SEQUENCE_COUNT = FingerprintMessage.MAX_LISTED_SEQUENCES / 4;
 
     private final EventLoop loop;
     private final ProducerProgress progress;
     private final long openNanos;
     private final boolean earlierLeaseFound;
+
+    /** Null until the first wait. */
+    private @Nullable CompletableFuture<Void> earlierLeasesEnded;
+
     private @Nullable Grant confirmedGrant;
     private @Nullable Grant latestGrant;
     private long savedStoredEndSequence;
@@ -106,10 +112,33 @@ final class ProducerLease {
                 : saveProgress();
     }
 
-    /** Returns a future that completes when no earlier session sends a batch that it receives from now on. */
+    /**
+     * Returns a future that completes when no earlier session sends a batch that it receives from now on, since their leases have expired or
+     * been reported. A producer with a shorter request timeout abandons each session before the expiry, so it depends on the reports.
+     */
     CompletableFuture<Void> awaitEarlierLeases() {
         long remainingNanos = openNanos + INHERITED_DURATION_NANOS - loop.getNanos();
-        return earlierLeaseFound && remainingNanos > 0 ? awaitDelay(loop, remainingNanos) : CompletableFuture.allOf();
+        if (!earlierLeaseFound || remainingNanos <= 0) {
+            return CompletableFuture.allOf();
+        }
+        if (earlierLeasesEnded == null) {
+            earlierLeasesEnded = awaitDelay(loop, remainingNanos);
+            pollReports(earlierLeasesEnded);
+        }
+        return earlierLeasesEnded;
+    }
+
+    private void pollReports(CompletableFuture<Void> leasesEnded) {
+        if (leasesEnded.isDone()) {
+            return;
+        }
+        var _ = progress.getLeases().detectEndOfInheritedLeases().whenComplete((reported, error) -> {
+            if (error == null && reported) {
+                leasesEnded.complete(null);
+            } else {
+                loop.schedule(REPORT_POLL_INTERVAL_NANOS, () -> pollReports(leasesEnded));
+            }
+        });
     }
 
     /** Returns the time until the lease expires, which is not positive without one. */
@@ -127,11 +156,14 @@ final class ProducerLease {
         return saveProgress().thenRun(() -> unreleased = latestGrant != null);
     }
 
-    /** Ends the lease of a session that has failed, and has taken no batch from {@code endSequence} on. */
+    /**
+     * Ends the lease of a session that has failed, and has taken no batch from {@code endSequence} on. The report follows the end of the
+     * earlier leases, which this session may have removed from the table.
+     */
     void abandonLease(long endSequence) {
         if (unreleased) {
             unreleased = false;
-            progress.getLeases().reportUsage(endSequence);
+            var _ = awaitEarlierLeases().thenRun(() -> progress.getLeases().reportUsage(endSequence));
         }
     }
 
