@@ -34,8 +34,10 @@ public final class LoadGenerator implements AppendCallback {
     /** A thread wakes at most this often. The wait is part of an event's latency, and of the reported lag. */
     private static final long MIN_WAKE_INTERVAL_MICROS = 200;
 
-    /** With many threads the interval grows, so that all together wake at most once in this time. */
-    private static final long WAKE_INTERVAL_MICROS_PER_THREAD = 40;
+    /** The interval for one thread. It grows with the square of their count, since a busier machine has fewer idle cores to wake on. */
+    private static final long BASE_WAKE_INTERVAL_MICROS = 7;
+
+    private static final long MAX_WAKE_INTERVAL_MICROS = 1000;
 
     /** The most events that a thread sends for one reading of the clock. */
     private static final int MAX_BURST_EVENTS = 64;
@@ -254,7 +256,10 @@ public final class LoadGenerator implements AppendCallback {
     }
 
     private void sendEvents(Schedule[] schedules, Function<EventStamp, byte[]> encoder) {
-        long wakeIntervalMicros = Math.max(MIN_WAKE_INTERVAL_MICROS, WAKE_INTERVAL_MICROS_PER_THREAD * threads.size());
+        long wakeIntervalMicros = Math.clamp(
+                BASE_WAKE_INTERVAL_MICROS * threads.size() * threads.size(),
+                MIN_WAKE_INTERVAL_MICROS,
+                MAX_WAKE_INTERVAL_MICROS);
         var burst = new Burst();
         try {
             long wakeMicros = Long.MIN_VALUE / 2;
