@@ -161,7 +161,10 @@ public final class NodeProcess implements AutoCloseable {
         TimeSlice.SHORT.applyToCurrentThread();
         NodeProcess node = start(config, NodeProcess::haltOnError);
         node.assembly.setWarmingUp(true);
-        warmUp.whenComplete((_, _) -> node.assembly.setWarmingUp(false));
+        warmUp.whenComplete((_, _) -> {
+            node.assembly.setWarmingUp(false);
+            BackgroundThreads.lowerCompilerPriority();
+        });
         Runtime.getRuntime().addShutdownHook(new Thread(node::terminate, "shutdown"));
         new CompletableFuture<Void>().join();
     }

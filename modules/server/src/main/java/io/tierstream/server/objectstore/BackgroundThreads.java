@@ -16,10 +16,10 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("restricted") // The launcher enables native access.
 public final class BackgroundThreads {
     /**
-     * Gives a third of a normal thread's share. A lower share would lengthen garbage collection pauses beside other busy
-     * processes, since a pause begins only when every thread has run to a safepoint. See {@code journal/cold-history.md}.
+     * Gives a tenth of a normal thread's share. A lower share lengthens garbage collection pauses beside other busy
+     * processes, since a pause begins only when every thread has run to a safepoint. See {@code journal/thread-priorities.md}.
      */
-    static final int NICE_INCREMENT = 5;
+    static final int NICE_INCREMENT = 10;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundThreads.class);
     private static final int PRIO_PROCESS = 0;
@@ -41,6 +41,15 @@ public final class BackgroundThreads {
             return;
         }
         TimeSlice.DEFAULT.applyToCurrentThread();
+        lowerPriority(CALLING_THREAD_ID);
+    }
+
+    /** Does the same for the JIT compiler's threads, which start their successors themselves. */
+    public static void lowerCompilerPriority() {
+        ProcessThreads.findThreadIds("C1 CompilerThre", "C2 CompilerThre").forEach(BackgroundThreads::lowerPriority);
+    }
+
+    private static void lowerPriority(int threadId) {
         MethodHandle getPriority = findFunction("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
         MethodHandle setPriority =
                 findFunction("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
@@ -48,11 +57,8 @@ public final class BackgroundThreads {
             int niceValue = (int) getPriority.invokeExact(
                             PRIO_PROCESS, (int) ProcessHandle.current().pid())
                     + NICE_INCREMENT;
-            if ((int) setPriority.invokeExact(PRIO_PROCESS, CALLING_THREAD_ID, niceValue) != 0) {
-                LOGGER.warn(
-                        "Cannot set niceValue={} for thread={}",
-                        niceValue,
-                        Thread.currentThread().getName());
+            if ((int) setPriority.invokeExact(PRIO_PROCESS, threadId, niceValue) != 0) {
+                LOGGER.warn("Cannot set niceValue={} for threadId={}", niceValue, threadId);
             }
         } catch (Throwable error) {
             throw new IllegalStateException("cannot call setpriority", error);

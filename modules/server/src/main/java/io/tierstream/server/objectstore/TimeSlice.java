@@ -4,15 +4,11 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -61,27 +57,7 @@ public enum TimeSlice {
 
     /** Applies to the threads that work during a collection pause. The VM thread creates those that do not exist yet. */
     public void applyToCollector() {
-        if (SET_ATTRIBUTES_NUMBER == null) {
-            return;
-        }
-        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
-            for (Path thread : threads) {
-                if (isCollectorThread(thread)) {
-                    applyToThread(Integer.parseInt(thread.getFileName().toString()));
-                }
-            }
-        } catch (IOException exception) {
-            LOGGER.debug("Cannot list the threads of this process", exception);
-        }
-    }
-
-    private static boolean isCollectorThread(Path thread) {
-        try {
-            String name = Files.readString(thread.resolve("comm"));
-            return name.startsWith("VM Thread") || name.startsWith("GC Thread");
-        } catch (IOException exception) {
-            return false; // The thread has ended.
-        }
+        ProcessThreads.findThreadIds("VM Thread", "GC Thread").forEach(this::applyToThread);
     }
 
     private void applyToThread(int threadId) {
