@@ -21,7 +21,7 @@ public final class BatchPolicy {
     private static final int MAX_UNSCALED_CONTAINER_COUNT = 3;
 
     /** A longer round would leave too little of 20 ms, unless the network has already used that up. */
-    private static final long MAX_FAST_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    private static final long MAX_FAST_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
 
     /** The limit on a round, as a part of a longer round trip. Its packets queue, so fewer save more than the round adds. */
     private static final int ROUND_PERCENT_OF_ROUND_TRIP = 80;

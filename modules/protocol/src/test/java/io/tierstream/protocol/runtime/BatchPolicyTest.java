@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BatchPolicyTest {
     @ParameterizedTest
-    @CsvSource({"3, 30000, 2000", "24, 5000, 8000", "24, 10000, 8000", "24, 12500, 10000", "24, 30000, 12000"})
+    @CsvSource({"3, 30000, 2000", "24, 5000, 6000", "24, 10000, 8000", "24, 12500, 10000", "24, 30000, 12000"})
     void lengthensOnlyTheLongestRoundsWithTheRoundTrip(int containerCount, long roundTripMicros, long expectedMicros) {
         assertThat(BatchPolicy.computeRoundNanos(2_000_000, containerCount, 1000 * roundTripMicros, 12_000_000))
                 .isEqualTo(1000 * expectedMicros);
