@@ -42,7 +42,7 @@ class ThreadPriorityIT {
         assertThat(niceValues.entrySet())
                 .filteredOn(entry -> entry.getValue() > normalValue)
                 .extracting(Map.Entry::getKey)
-                .contains("history", "tiering-0", "object-store-io", "object-store-wo")
+                .contains("history", "tiering-0", "object-store-io", "object-store-wo", "C2 CompilerThre")
                 .noneMatch(
                         name -> name.startsWith("container") || name.startsWith("journal") || name.startsWith("raft"));
     }
