@@ -55,4 +55,7 @@ A limit moves the start time, and the events before it expire one to two grace p
 So a lookup can return a key's last event during the grace period, as the manual permits, while the checker took the start time for the expiry.
 `GracePeriodTest.latestEventBeforeTheStartTimeCanBeReturnedOnlyUntilItExpires` reproduces that. The run did not record the expiry time, so it is the probable cause and not a proven one.
 The checker now compares a lookup with the confirmed expiry time, and every other read with the start time (`ff08e76d`). A second model tester reviewed that, and found that a reported expiry time could excuse an early expiry (`9e41b1db`).
-The power cuts were not repeated with the corrected check.
+
+## The final code
+
+**Question.** Journal truncation, the replicas' read timeouts, pacing and producer leases changed after those runs. Does the last plan still lose nothing at `c039c51c`, and does the corrected check of lookups pass?
