@@ -11,6 +11,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 - [Ingest CPU](ingest-cpu.md)
 - [The slowest 1% of appends, and the first seconds](latency-tail.md)
 - [The commit path at 1,800,000 events/s](commit-path-at-full-rate.md)
+- [Thread priorities at 2,000,000 events/s](thread-priorities.md)
 - [Adaptive against fixed batching](batching.md)
 - [Compression on the append path](compression.md)
 - [Packing each value once, at the writer](value-packing.md)

@@ -177,4 +177,12 @@ Each cell has the three runs. Machine and pool rows are of the middle 12 s.
 - Three quarters of the threads without a core are in the generator's process, while 7 or 8 cores idle. Earlier runs found the slowest appends in [client loops that had no core](commit-path-at-full-rate.md#what-stands-in-the-way); these runs did not trace them.
 - The second of 253 ms was the first measured one, as was one of 170 ms at 1,800,000/s. That is three seconds after the first table commit is due, which is the suspect, but was not isolated here.
 
-The next measurement is the generator on its own cores, which [was steadiest](writer-backlog.md#scheduling) in a short trial, and a longer run to separate the first table commit from later ones.
+[Later runs](thread-priorities.md) showed that every table commit causes such a second, and so does a burst of compilation. Lower priorities for both, fewer wake-ups of the generator and a shorter round
+roughly halved the worst window. One run of 62 s with those intervals, and priorities lower than the default ones, had these stages:
+
+| Stage | `client_queue` | `container` | `replica` | `sync` | `result` | Append |
+| --- | --- | --- | --- | --- | --- | --- |
+| Median and p99, ms | 5.9; 8.3 | 1.2; 4.2 | 0.9; 2.9 | 2.6; 4.9 | 1.8; 5.4 | 10.3; 18.8 |
+
+Its nodes took 12.5 cores and its generator 10.2, and six threads waited for a core. Tiering, at 5.1 cores, and the generator's threads, at 4.7, remain the largest parts. About two cores fewer would leave the
+room that 1,800,000 events/s have; [tiering's roofline](transcoding.md#roofline) is half of its cost.
