@@ -59,3 +59,5 @@ The checker now compares a lookup with the confirmed expiry time, and every othe
 ## The final code
 
 **Question.** Journal truncation, the replicas' read timeouts, pacing and producer leases changed after those runs. Does the last plan still lose nothing at `c039c51c`, and does the corrected check of lookups pass?
+
+**Answer.** Yes. The same eight cuts on new machines, with buffered writes, lost none of 1,007,659 and 9,718,233 events, and neither load reported a violation. The longest stall of a bulk key was 12.2 s.
