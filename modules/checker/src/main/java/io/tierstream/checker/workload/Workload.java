@@ -140,7 +140,7 @@ public final class Workload {
                 5_000,
                 context -> KafkaDeletions.deleteRecords(context, endpoints));
         for (StreamHistory stream : List.of(retained, sized)) {
-            expiries.startLoop("retention", Right.READ, stream, 2_000, AdminClients::awaitRetention);
+            expiries.startLoop("retention", Right.ADMIN, stream, 2_000, AdminClients::awaitRetention);
         }
         load.startLoop(
                 "recreate",
