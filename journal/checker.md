@@ -171,3 +171,28 @@ machine. Power loss discarded unsynced writes.
 
 `bin/check-promises --seconds 780 --secure --rate 4000 --seed 2701` ran on 10 cores, with 27 faults, 3,191,887 events and 9,294 segments. It found no violation.
 The run ended before the fault `repeated_kills`. Clusters of both releases, with untiered events, cuts, groups and tokens, were upgraded and then restored on separate processes.
+
+## The features of format 4
+
+A model that wrote none of the product added lookups of latest events, prefix topics, DeleteRecords, a declared column, cursors and `--bulk-rate`.
+[The list of promises](promises.md) says what each covers. The additions had two errors of their own. A lookup may return an event during its grace period, which the first
+version reported as a violation. The correction of that then truncated without the admin right, so secured runs could not finish.
+
+All runs shared their cores with other clusters and builds, at load averages of 100 to 260. None showed a lost event or a wrong answer.
+
+| Options | Cores | Faults | Events | Result |
+| --- | --- | --- | --- | --- |
+| `--secure --rate 4000` | 10 | 0 | 68,219 | `progress`: a client did not connect within 10 s |
+| `--secure --rate 3000` | 10, of which it got about 3.5 | 2 | 755,175 | `progress`: unhealthy 120 s after `object_store_outage`; the control loops waited up to 1.8 s for a core |
+| `--rate 600 --bulk-rate 10000` | 10 | 2 | 111,593, and 849,607 in bulk | No violation, through the restore |
+| `--secure --rate 3000` | 10 | 6 | | Stopped without a report. `slow_link` stalled keys for 8.5 s |
+| `--secure --rate 3000` | 8 | 10 | 1,859,950 | No final reads, because of the missing right. `slow_link` stalled keys for 13.1 s, and a healthy node was put on probation |
+| `--secure --rate 3000` | 9 | 9 | 1,465,624 | No final reads, likewise |
+| `--secure --rate 3000` | 9 | 7 | | Stopped without a report, after `table_behind` had delayed it for 3 minutes. `early_terminate` stalled keys for 27.9 s: the first node took over 20 s to start again |
+| `--rate 3000 --bulk-rate 1050000` | 26 | 5 | | Stopped without a report. By the bucket's growth, about 420,000 events/s passed the proxies |
+
+A lack of CPU is the inferred cause of the stalls; these runs do not prove it.
+
+Sequential random comparisons with a model, on one node, found nothing either. Eleven seeds of 30 steps mixed appends, scaling across partitions, truncations, DeleteRecords
+and changes of the partitions, and compared topics, prefix topics, seeks and latest events after each step. Five more added kills and restores. Thirty streams of 30,000 irregular
+JSON values were compared at the tail, in both storage forms, through Kafka and in DuckDB. Kafka's administrative requests for a prefix topic are refused, most with `UNKNOWN_TOPIC_OR_PARTITION`.
