@@ -193,6 +193,10 @@ All runs shared their cores with other clusters and builds, at load averages of 
 
 A lack of CPU is the inferred cause of the stalls; these runs do not prove it.
 
+Without proxies, `--endpoints --rate 1000` ran beside `bench ingest` at an offered 500,000 telemetry events/s, on 26 cores. A script killed, paused, cut off and slowed a node, and restarted one with an old and one
+with an empty disk, without a delay between the faults. There was no violation in 132,876 recorded and 62,745,647 bulk events. 460,664 were acknowledged a second, at a median latency of 22 s.
+An earlier attempt at 1,050,000 was abandoned after a paused node shut down as on a signal. That coincided with the exit of the launching shell, and did not recur in a session of its own.
+
 Sequential random comparisons with a model, on one node, found nothing either. Eleven seeds of 30 steps mixed appends, scaling across partitions, truncations, DeleteRecords
 and changes of the partitions, and compared topics, prefix topics, seeks and latest events after each step. Five more added kills and restores. Thirty streams of 30,000 irregular
 JSON values were compared at the tail, in both storage forms, through Kafka and in DuckDB. Kafka's administrative requests for a prefix topic are refused, most with `UNKNOWN_TOPIC_OR_PARTITION`.
