@@ -28,6 +28,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import software.amazon.awssdk.core.SdkGlobalTime;
 
 /** An empty, truncated or broken response is a retryable failure, and never a success, an absent object or an empty listing. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -57,6 +58,9 @@ class BrokenResponseTest {
     void stopServer() throws IOException {
         store.close();
         server.close();
+        // The SDK takes the Date of a refusal as a clock skew, and would sign the requests of later clients in this JVM
+        // with it.
+        SdkGlobalTime.setGlobalTimeOffset(0);
     }
 
     static Stream<String> listBrokenResponses() {
