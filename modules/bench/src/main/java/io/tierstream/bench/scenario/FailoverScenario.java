@@ -25,8 +25,8 @@ import java.util.stream.IntStream;
 public final class FailoverScenario {
     private static final int MIN_NODE_COUNT = 3;
 
-    /** Containers get equal numbers of segments only to within rounding. */
-    private static final double SEGMENT_COUNT_FACTOR = 1.02;
+    /** The controller balances load and not segments, so a node can own a tenth fewer than the mean. */
+    private static final double SEGMENT_COUNT_FACTOR = 1.15;
 
     /** The most boundaries that one request may name. */
     private static final int MAX_BOUNDARIES_PER_REQUEST = 10_000;
