@@ -109,7 +109,7 @@ pushes are decoded on workers from 8 KiB. That did not restore the p99; [iceberg
 
 ## With one container for each node
 
-`docs/performance.md` has three alternating runs of 60 s at 600,000 events/s. Eleven of its 18 runs had heavy CPU steal. In the quiet ones, `1d45de08` has 1.86 times the events per core
+`docs/performance.md` had three alternating runs of 60 s at 600,000 events/s. Eleven of its 18 runs had heavy CPU steal. In the quiet ones, `1d45de08` has 1.86 times the events per core
 of 0.1.0 with telemetry (99,000), and 1.5 times with random values (100,000). The Kafka listener takes 1.53 times Kafka's cores. The goals were 2, 2 and 1.5.
 
 | Quiet run | p50 ms | p99 ms | Worst window | p99.9 | Maximum | Tail p99 | Generator lag p99 | Resident GB | Bytes sent per event |

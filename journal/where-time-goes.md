@@ -142,7 +142,7 @@ Each of the two network stages has about the p99 of one bare round trip, which a
 
 ## One machine, at the full rate
 
-`698e041a` passed 2,000,000 events/s in all three runs of 20 s after 25, with at most 0.02 cores of steal. [The manual](../docs/performance.md#ingest) has their latencies, the other rates and `a72a80b2`.
+`698e041a` passed 2,000,000 events/s in all three runs of 20 s after 25, with at most 0.02 cores of steal. [The comparison](final-comparison.md#ingest) has their latencies, the other rates and `a72a80b2`.
 Each cell has the three runs. Machine and pool rows are of the middle 12 s.
 
 | | 2,000,000/s | Before, at `6f29f53a`, of which 1,618,000/s passed |
