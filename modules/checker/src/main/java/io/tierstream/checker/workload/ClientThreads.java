@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,11 +36,22 @@ final class ClientThreads {
     /** Repeats {@code operation} with random delays, until it has succeeded and the stop signal is set. */
     void startLoop(
             String name, Right right, StreamHistory stream, int meanDelayMillis, Consumer<ClientContext> operation) {
+        startLoop(name, right, stream, meanDelayMillis, () -> true, operation);
+    }
+
+    /** Also repeats it after the stop signal, until {@code isComplete}. The signal can arrive while an earlier call is returning. */
+    void startLoop(
+            String name,
+            Right right,
+            StreamHistory stream,
+            int meanDelayMillis,
+            BooleanSupplier isComplete,
+            Consumer<ClientContext> operation) {
         startThread(name, right, stream, context -> {
             do {
                 RunClock.sleepMillis(context.random().nextInt(2 * meanDelayMillis + 1));
                 context.retryOperation(() -> operation.accept(context));
-            } while (context.isRunning());
+            } while (context.isRunning() || !isComplete.getAsBoolean());
         });
     }
 

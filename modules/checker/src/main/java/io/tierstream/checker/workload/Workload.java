@@ -318,7 +318,7 @@ public final class Workload {
                 name, ReadHistory.Kind.GROUP, Selection.ALL, RunClock.getIntervalSince(RunClock.getMicros()));
         groups.add(group);
         for (int index = 0; index < memberCount; index++) {
-            followers.startLoop(name, Right.READ, stream, 200, context -> {
+            followers.startLoop(name, Right.READ, stream, 200, group::hasReachedTail, context -> {
                 long memberStartMicros = RunClock.getMicros();
                 group.recordMemberStart(memberStartMicros);
                 try {
