@@ -200,3 +200,27 @@ An earlier attempt at 1,050,000 was abandoned after a paused node shut down as o
 Sequential random comparisons with a model, on one node, found nothing either. Eleven seeds of 30 steps mixed appends, scaling across partitions, truncations, DeleteRecords
 and changes of the partitions, and compared topics, prefix topics, seeks and latest events after each step. Five more added kills and restores. Thirty streams of 30,000 irregular
 JSON values were compared at the tail, in both storage forms, through Kafka and in DuckDB. Kafka's administrative requests for a prefix topic are refused, most with `UNKNOWN_TOPIC_OR_PARTITION`.
+
+## The check of `58977f3d`
+
+The 32-core machine lost 5 to 30% of its CPU to other tenants. No run showed a lost event or wrong bytes. These are all runs, in order; the secured ones had `--rate 3000 --rounds 1`.
+
+| Run | Cores | Faults | Events | Result |
+| --- | --- | --- | --- | --- |
+| `--endpoints`, beside 1,050,000 offered telemetry events/s | 32 | Kill, pause, cut-off, slow link, old disk, empty disk | 240,018, and 155,973,985 in bulk | No violation. **Only 610,000 a second were acknowledged**, at a median of 56 s, which is less than half of the highest rate |
+| Secured, group 1 | 10 | 10 | 1,309,420 | **`bounded_stall`**: 5.8 s for `hung_disk`. **`progress`**: a lookup of latest events took over 2 minutes, so there were no final reads |
+| Secured, group 2 | 11 | 9 | 1,145,987 | No violation |
+| Secured, group 3 | 11 | 6 | | Stopped without a report, after it had waited 3 minutes for a healthy status, which showed `table_behind` |
+| Secured, group 3 and `hung_disk` | 32 | 10 | 1,193,076 | **`group_delivery`**, [below](#a-member-that-left-at-the-end). `hung_disk` stalled keys for 3.2 s |
+| Secured, the rest of group 1 | 32 | 9 | 821,119 | No violation |
+
+The three groups ran at once, each on fewer cores than the 18 that one run then used alone. The last two runs repeated the faults of the failed ones with more cores and new seeds, and overlapped for four minutes.
+So a lack of CPU is the probable cause of the stalls, but is not proven. The checker's nodes share its session, where [background threads at nice +10](thread-priorities.md) yield to every client; that may have added to them.
+
+### A member that left at the end
+
+The Kafka group of the ordered stream ended without an event from three minutes earlier. Its thread had finished one second after the stop signal, without reaching the tail. By the code, only one path allows that:
+the member had left at its random time, the signal came while it was closing, and the loop did not start another. The loop now continues until the group has reached the tail. That correction has not run under faults.
+
+The final native and Kafka readers of that stream received every event. **The group was three minutes behind**, on thousands of small segments with a member that left every 20 s or less, and why was not examined.
+In other runs, such a group needed 8 to 98 s after the stop signal to reach the tail.
