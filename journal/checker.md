@@ -222,5 +222,6 @@ So a lack of CPU is the probable cause of the stalls, but is not proven. The che
 The Kafka group of the ordered stream ended without an event from three minutes earlier. Its thread had finished one second after the stop signal, without reaching the tail. By the code, only one path allows that:
 the member had left at its random time, the signal came while it was closing, and the loop did not start another. The loop now continues until the group has reached the tail. That correction has not run under faults.
 
-The final native and Kafka readers of that stream received every event. **The group was three minutes behind**, on thousands of small segments with a member that left every 20 s or less, and why was not examined.
-In other runs, such a group needed 8 to 98 s after the stop signal to reach the tail.
+A second model could not refute that path, and found the corrected loop as strict. **The run remains inconclusive.** The final native and Kafka readers of that stream received every event, and the group had no gap
+before a later delivery. But its first missing event was confirmed during `full_disks`, and the run cannot tell a slow group from one that had stalled there, or had committed past its records. The checker also reports
+only a read's first violation of each promise. In other runs, the last Kafka group needed up to 98 s after the stop signal. The next step is group 3 again, with the corrected loop.

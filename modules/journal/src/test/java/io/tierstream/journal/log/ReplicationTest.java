@@ -322,6 +322,8 @@ class ReplicationTest {
     /** Returns the requests that the replicas repeat once they expect no further appends. */
     private List<Long> collectRequestedIndexesWhileIdle() {
         cluster.world.runFor(Duration.ofMillis(1100));
+        // The earlier requests also make room for the expected appends.
+        assertThat(owner.requestedIndexes).allMatch(index -> index <= 10);
         owner.requestedIndexes.clear();
         cluster.world.runFor(Duration.ofMillis(400));
         return owner.requestedIndexes;
