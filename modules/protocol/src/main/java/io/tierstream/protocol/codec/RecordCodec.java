@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordCodec {
     /** The latest version of the stored formats and of the protocol. This release reads the stored data of all earlier ones. */
-    public static final int FORMAT_VERSION = 4;
+    public static final int FORMAT_VERSION = 5;
 
     /** The earliest version that this release writes, and with whose nodes and clients it works. At least {@code FORMAT_VERSION - 1}. */
     public static final int MIN_VERSION = 4;
