@@ -139,6 +139,37 @@ public final class RangePartition {
         });
     }
 
+    /** Returns the start offset of {@code deletion} in the numbering that a restore has given to its last record. */
+    public CompletableFuture<Long> translateDeletion(Topic.Deletion deletion) {
+        long timeMicros = deletion.minAppendTimeMicros();
+        Numbering earlier = getStream().getTopic().findNumberingOf(deletion.startOffset());
+        return fetchStart().thenCompose(first -> {
+            if (timeMicros < first.expiryTimeMicros()) {
+                return completedFuture(deletion.startOffset());
+            }
+            Numbering present = topic.findNumberingAt(timeMicros);
+            return findOffsetAt(present, timeMicros)
+                    .thenCompose(lowOffset -> earlier == null
+                            ? completedFuture(lowOffset)
+                            : findOffsetAt(present, timeMicros + 1)
+                                    .thenCombine(findOffsetAt(earlier, timeMicros), (highOffset, earlierLowOffset) -> {
+                                        // Of the events with that append time, as many stay deleted, unless earlier
+                                        // ones are lost.
+                                        long offset = lowOffset + deletion.startOffset() - earlierLowOffset;
+                                        return offset >= lowOffset && offset <= highOffset ? offset : lowOffset;
+                                    }));
+        });
+    }
+
+    /** Returns the latest append time of the events before {@link #findEnd}. */
+    public CompletableFuture<Long> findLastAppendTime() {
+        return findEndRank().thenApply(end -> end.timeMicros() - 1);
+    }
+
+    private CompletableFuture<Long> findOffsetAt(Numbering numbering, long timeMicros) {
+        return findRank(numbering, timeMicros, null).thenCompose(this::readCut).thenApply(RankCut::offset);
+    }
+
     /** Returns the segments from which every retained event is reached. Afterwards {@link #topic} has no expired numbering. */
     CompletableFuture<Layout> fetchStart() {
         if (start == null) {
