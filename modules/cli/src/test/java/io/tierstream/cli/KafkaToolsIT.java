@@ -8,11 +8,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tierstream.client.EventWriter;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -72,17 +78,27 @@ class KafkaToolsIT {
 
     /** MirrorMaker runs a distributed Connect worker, which keeps its state in compacted topics. */
     @Test
-    void mirrorMakerCopiesAStreamAndItsLaterEvents() {
-        CLUSTER.getClient().getAdmin().createStream("mirrored");
+    void mirrorMakerCopiesAStreamAndItsLaterEvents() throws IOException {
+        long retentionMillis = Duration.ofDays(730).toMillis();
+        var admin = CLUSTER.getClient().getAdmin();
+        admin.createStream("mirrored", StreamConfig.DEFAULT.withRetention(3_600_000, 0), List.of());
+        admin.createStream(
+                "a.mirrored",
+                StreamConfig.DEFAULT.withRetention(retentionMillis, 0).withPartitions(1),
+                List.of());
         appendEvents("mirrored", 100);
-        var mirror = new MirrorMaker(Map.of(
+        Map<String, String> settings = new HashMap<>(Map.of(
                 "clusters", "a, b",
                 "a.bootstrap.servers", kafka.bootstrapServers(),
                 "b.bootstrap.servers", kafka.bootstrapServers(),
                 "a->b.enabled", "true",
                 "a->b.topics", "mirrored",
-                "b->a.emit.heartbeats.enabled", "false",
-                "sync.topic.acls.enabled", "false"));
+                "b->a.emit.heartbeats.enabled", "false"));
+        Pattern.compile("`(sync\\.[a-z.]+)=([a-z]+)`")
+                .matcher(Files.readString(Path.of("../../docs/kafka.md")))
+                .results()
+                .forEach(setting -> settings.put(setting.group(1), setting.group(2)));
+        var mirror = new MirrorMaker(settings);
         mirror.start();
         try (var consumer = kafka.createConsumer(Map.of(
                 "group.id",
@@ -103,6 +119,7 @@ class KafkaToolsIT {
         } finally {
             mirror.stop();
         }
+        assertThat(getRetentionMillis("a.mirrored")).isEqualTo(retentionMillis);
     }
 
     @Test

@@ -44,6 +44,7 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.ServiceRegistry;
 import io.tierstream.protocolserver.runtime.ConsensusLog;
 import io.tierstream.protocolserver.runtime.RecoveryAdvice;
+import io.tierstream.protocolserver.security.AuditLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -416,17 +417,17 @@ public final class Controller {
 
         @Override
         public void handleRequest(Message request, Consumer<Message> reply) {
-            handleRequest(request, new RequestDeadline(loop, null), reply);
+            handleRequest(request, new RequestDeadline(loop, null), AuditLog.NONE, reply);
         }
 
         @Override
-        public void handleRequest(Message request, RequestDeadline deadline, Consumer<Message> reply) {
+        public void handleRequest(Message request, RequestDeadline deadline, AuditLog audit, Consumer<Message> reply) {
             String refusal = leader == null ? "" : catalogGate.findRefusal(request);
             Message answer = refusal.isEmpty() ? findLocalAnswer(request) : new Failure(ErrorCode.UNAVAILABLE, refusal);
             if (answer != null) {
                 reply.accept(answer);
             } else if (leader != null) {
-                leader.handleRequest(request, deadline, positionBarrier.wrapReply(request, reply));
+                leader.handleRequest(request, deadline, audit, positionBarrier.wrapReply(request, reply));
             } else {
                 reply.accept(answerWithoutLeadership(request));
             }

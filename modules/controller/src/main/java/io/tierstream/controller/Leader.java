@@ -67,6 +67,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.rpc.ContainerClient;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocolserver.runtime.ConsensusLog;
+import io.tierstream.protocolserver.security.AuditLog;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -158,7 +159,9 @@ final class Leader {
     }
 
     /** Answers {@code request}, or throws a {@link TierstreamException} when it is invalid. */
-    void handleRequest(Message request, RequestDeadline deadline, Consumer<Message> reply) {
+    void handleRequest(Message request, RequestDeadline deadline, AuditLog audit, Consumer<Message> sender) {
+        audit.logRequest();
+        Consumer<Message> reply = result -> sender.accept(deferAbsence(result));
         switch (request) {
             case GetClusterStatus _ -> answerWithStatus(reply);
             case ListStreams list -> answerAfterBarrier(reply, () -> listStreams(list.afterName()));
@@ -174,19 +177,16 @@ final class Leader {
                 answerAfterBarrier(reply, () -> state.getCluster().getExtents(get.containerId(), get.ownerEpoch()));
             case GetStopCondition get ->
                 answerAfterBarrier(reply, () -> new StopCondition(stops.requestStop(get.nodeId())));
-            case CreateStream create -> createStream(create, deadline, reply);
+            case CreateStream create -> createStream(create, deadline, audit, reply);
             case ScaleStream scale -> {
                 Validation.checkStreamName(scale.name());
-                runAfterBarrier(reply, () -> streamRequests.scaleStream(scale, deadline, reply));
+                runAfterBarrier(reply, () -> streamRequests.scaleStream(scale, deadline, audit, reply));
             }
             case PrepareUpdate prepare -> updates.prepareUpdate(prepare, reply);
             case ConfigureStream update ->
                 updates.submitUpdate(update, result -> {
-                    if (result instanceof Layout layout
-                            && (update.retentionMillis() != null
-                                    || update.retentionBytes() != null
-                                    || !update.addedColumns().isEmpty()
-                                    || update.storage() != null)) {
+                    if (result instanceof Layout layout && update.needsManifest()) {
+                        audit.logChange();
                         streamRequests.awaitDelivery(layout, update.requestToken(), reply);
                     } else {
                         reply.accept(result);
@@ -194,18 +194,18 @@ final class Leader {
                 });
             case TruncateStream truncate -> {
                 Validation.checkStreamName(truncate.name());
-                runAfterBarrier(reply, () -> truncateStream(truncate, reply));
+                runAfterBarrier(reply, () -> truncateStream(truncate, audit, reply));
             }
             case DeleteStream(String name, long streamId) ->
                 proposer.submitCommand(
                         new Command.RemoveStream(name, streamId),
-                        Replies.continueOnSuccess(
-                                reply, () -> streamRequests.awaitExpiry(streamId, Long.MIN_VALUE, reply)));
+                        Replies.continueAfterChange(
+                                audit, reply, () -> streamRequests.awaitExpiry(streamId, Long.MIN_VALUE, reply)));
             case ReportClock report -> reply.accept(clock.handleReport(report));
             case GetClusterTime(long ageMicros) -> answerAfterBarrier(reply, () -> clock.readTime(ageMicros));
             case ConfirmClocks(long timeMicros) -> clock.confirmClocks(timeMicros, reply);
             case CreateToken create -> tokens.createToken(create, reply);
-            case RevokeToken(long tokenId) -> tokens.revokeToken(tokenId, reply);
+            case RevokeToken(long tokenId) -> tokens.revokeToken(tokenId, audit, reply);
             case ListTokens _ ->
                 answerAfterBarrier(reply, () -> new Tokens(state.getTokens().listTokens()));
             case BeginRestore begin -> proposer.submitCommand(new Command.EnterGeneration(begin), reply);
@@ -225,7 +225,8 @@ final class Leader {
                 submitIfStateIsCurrent(
                         lostNodeId,
                         new Command.ApplyOnce(requestToken, new Command.MarkNodeLost(lostNodeId)),
-                        Replies.continueOnSuccess(reply, () -> reply.accept(voters.confirmSuspension(lostNodeId))));
+                        Replies.continueAfterChange(
+                                audit, reply, () -> reply.accept(voters.confirmSuspension(lostNodeId))));
             case SetNodeDraining(long requestToken, int drainedId, boolean draining) ->
                 proposer.submitCommand(
                         new Command.ApplyOnce(requestToken, new Command.SetDraining(drainedId, draining)), reply);
@@ -289,11 +290,11 @@ final class Leader {
      * Earlier releases do not log the end of a restore, so theirs is never pending in the view. A container refuses table requests
      * until any restore has finished, so the first creation after a restore sends one.
      */
-    private void createStream(CreateStream request, RequestDeadline deadline, Consumer<Message> reply) {
+    private void createStream(CreateStream request, RequestDeadline deadline, AuditLog audit, Consumer<Message> reply) {
         if (!state.getStreams().isRestoredWithoutCreation()
                 || state.getView().pendingRestore() != null
                 || state.getStreams().findStream(request.name()) != null) {
-            streamRequests.createStream(request, reply);
+            streamRequests.createStream(request, audit, reply);
             return;
         }
         containers.sendRequest(0, new GetTable(""), RESTORE_PROBE_TIMEOUT_NANOS, result -> {
@@ -303,9 +304,18 @@ final class Leader {
                                 ErrorCode.UNAVAILABLE,
                                 "containerId=0 has not confirmed that `tierstream restore` has finished; see cluster status, and run it again if it was interrupted"));
             } else {
-                Replies.runOrFail(reply, () -> streamRequests.createStream(request, reply));
+                Replies.runOrFail(reply, () -> streamRequests.createStream(request, audit, reply));
             }
         });
+    }
+
+    /** Until a restore has finished, the bucket can have a stream that the catalog lacks. */
+    private Message deferAbsence(Message result) {
+        return result instanceof Failure failure
+                        && failure.code() == ErrorCode.STREAM_NOT_FOUND
+                        && state.getView().pendingRestore() != null
+                ? Failure.of(ClusterView.PendingRestore.createRefusal())
+                : result;
     }
 
     /** The change is no command, so only its completion enters the request history. */
@@ -319,7 +329,7 @@ final class Leader {
         }
     }
 
-    private void truncateStream(TruncateStream request, Consumer<Message> reply) {
+    private void truncateStream(TruncateStream request, AuditLog audit, Consumer<Message> reply) {
         long streamId = request.streamId();
         StreamState stream = state.getStreams().getStream(request.name(), streamId);
         if (request.timeVersion() != 0
@@ -330,8 +340,8 @@ final class Leader {
         retention.truncateStream(
                 stream,
                 request.beforeMicros(),
-                Replies.continueOnSuccess(
-                        reply, () -> streamRequests.awaitExpiry(streamId, request.beforeMicros(), reply)));
+                Replies.continueAfterChange(
+                        audit, reply, () -> streamRequests.awaitExpiry(streamId, request.beforeMicros(), reply)));
     }
 
     /** A stopping leader could exit between a seal and the activation, and those keys would wait for the election. */

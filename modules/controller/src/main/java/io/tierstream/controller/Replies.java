@@ -3,6 +3,7 @@ package io.tierstream.controller;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocolserver.security.AuditLog;
 import java.util.function.Consumer;
 
 /** Passes the failures of a request's steps to its reply. */
@@ -27,5 +28,13 @@ final class Replies {
                 runOrFail(reply, nextStep);
             }
         };
+    }
+
+    /** Like {@link #continueOnSuccess}, for a command that has made the change of a request, however {@code step} ends. */
+    static Consumer<Message> continueAfterChange(AuditLog audit, Consumer<Message> reply, Runnable step) {
+        return continueOnSuccess(reply, () -> {
+            audit.logChange();
+            step.run();
+        });
     }
 }

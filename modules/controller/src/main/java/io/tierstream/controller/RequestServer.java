@@ -32,7 +32,7 @@ public final class RequestServer {
         void handleRequest(Message request, Consumer<Message> reply);
 
         /** Like the other overload. A request that finds {@code deadline} expired after a wait must fail retryably. */
-        default void handleRequest(Message request, RequestDeadline deadline, Consumer<Message> reply) {
+        default void handleRequest(Message request, RequestDeadline deadline, AuditLog audit, Consumer<Message> reply) {
             handleRequest(request, reply);
         }
 
@@ -59,9 +59,9 @@ public final class RequestServer {
         connections.clear();
     }
 
-    private void handleRequest(Message request, Consumer<Message> reply) {
+    private void handleRequest(Message request, AuditLog audit, Consumer<Message> reply) {
         if (!(request instanceof ExpiringRequest expiring)) {
-            handler.handleRequest(request, reply);
+            handler.handleRequest(request, new RequestDeadline(loop, null), audit, reply);
             return;
         }
         var deadline = new RequestDeadline(loop, expiring);
@@ -70,7 +70,10 @@ public final class RequestServer {
         } else {
             // Without a new reading, the client would repeat the request with the revoked deadline.
             handler.handleRequest(
-                    expiring.body(), deadline, result -> reply.accept(deadline.isRevoked() ? readClock() : result));
+                    expiring.body(),
+                    deadline,
+                    audit,
+                    result -> reply.accept(deadline.isRevoked() ? readClock() : result));
         }
     }
 
@@ -91,13 +94,14 @@ public final class RequestServer {
             public void onMessage(Connection connection, Message message) {
                 message.release();
                 if (message instanceof Request(long requestId, Message body)) {
-                    Consumer<Message> reply = AuditLog.wrapReply(
-                            connection, body, result -> connection.send(new Response(requestId, result)));
+                    var audit = new AuditLog(connection, body);
+                    Consumer<Message> reply =
+                            audit.wrapReply(result -> connection.send(new Response(requestId, result)));
                     Replies.runOrFail(reply, () -> {
                         if (expectedCluster != null) {
                             handler.checkCluster(expectedCluster);
                         }
-                        handleRequest(body, reply);
+                        handleRequest(body, audit, reply);
                     });
                 } else if (message instanceof ExpectCluster expected) {
                     expectedCluster = expected;

@@ -24,6 +24,7 @@ import io.tierstream.protocol.model.Partitions;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocolserver.security.AuditLog;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +65,7 @@ final class StreamRequests {
         this.boundaryChanges = new BoundaryChangeTimes(loop);
     }
 
-    void createStream(CreateStream request, Consumer<Message> reply) {
+    void createStream(CreateStream request, AuditLog audit, Consumer<Message> reply) {
         Validation.checkStreamName(request.name());
         NavigableSet<Bytes> starts = Validation.normalizeBoundaries(request.boundaries());
         if (request.config().isPartitioned() && !starts.isEmpty()) {
@@ -84,13 +85,14 @@ final class StreamRequests {
         long nonce = (request.requestToken() >>> 1) | 1;
         var command =
                 new Command.AddStream(request.requestToken(), request.name(), request.config(), segments, nonce, topic);
-        admission.submitCreation(command, Replies.continueOnSuccess(reply, () -> awaitCreation(request, reply)));
+        admission.submitCreation(
+                command, Replies.continueAfterChange(audit, reply, () -> awaitCreation(request, reply)));
     }
 
     /** Starts or continues a manual scale. The caller has confirmed that the state is current. */
-    void scaleStream(ScaleStream request, RequestDeadline deadline, Consumer<Message> reply) {
+    void scaleStream(ScaleStream request, RequestDeadline deadline, AuditLog audit, Consumer<Message> reply) {
         StreamState stream = catalog.getStream(request.name(), request.streamId());
-        Runnable continuation = () -> scaleStream(request, deadline, reply);
+        Runnable continuation = () -> scaleStream(request, deadline, audit, reply);
         ScaleRecord record = stream.findScaleRecord(request.requestToken());
         if (record != null && catalog.isComplete(record)) {
             reply.accept(stream.getLayout(false));
@@ -127,7 +129,7 @@ final class StreamRequests {
                         return deadline.isExpired();
                     },
                     () -> boundaryChanges.recordProposal(request),
-                    Replies.continueOnSuccess(reply, continuation));
+                    Replies.continueAfterChange(audit, reply, continuation));
         }
     }
 

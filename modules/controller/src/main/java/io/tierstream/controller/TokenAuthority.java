@@ -13,6 +13,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TokenTable;
 import io.tierstream.protocol.rpc.ContainerClient;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocolserver.security.AuditLog;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -51,8 +52,8 @@ final class TokenAuthority {
                 reply);
     }
 
-    void revokeToken(long tokenId, Consumer<Message> reply) {
-        proposer.submitCommand(new Command.RemoveToken(tokenId), Replies.continueOnSuccess(reply, () -> {
+    void revokeToken(long tokenId, AuditLog audit, Consumer<Message> reply) {
+        proposer.submitCommand(new Command.RemoveToken(tokenId), Replies.continueAfterChange(audit, reply, () -> {
             recorder.addRevocation(tokenId);
             new RevocationWaiter(loop, state, recorder, tokenId, reply).pollNodes();
         }));

@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  * Lets concurrent updates of a stream succeed, although each is conditional on its {@code configVersion}. The lookups of a
  * round are answered at one instant, so none of its updates is what the client of another did after giving that one up. They
  * may thus apply in any order, and get consecutive versions. The next round waits for them, up to a timeout; an update that
- * misses its round keeps the version of its lookup. Confined to its event loop.
+ * misses its round, or was computed from a layout, keeps the version of its lookup. Confined to its event loop.
  */
 final class UpdateRounds {
     /** The longest delay that an abandoned update causes for the next ones. */
@@ -70,6 +70,8 @@ final class UpdateRounds {
             }
             Validation.checkSettings(change); // A refused command would leave a gap in the versions.
             change = createChange(request, round.nextConfigVersion++);
+        } else if (round != null && request.configVersion() == round.nextConfigVersion) {
+            finishRound(request.name(), round); // Its remaining updates must not get versions after this one's.
         }
         proposer.submitCommand(new Command.ApplyOnce(request.requestToken(), change), callback);
     }

@@ -51,6 +51,18 @@ class UpdateRoundsTest {
     }
 
     @Test
+    void refusesTheAbandonedUpdatesOfARoundAfterOneThatWasComputedFromALayout() {
+        List<UpdatePrepared> round = prepareRound(2);
+        var stream = cluster.getLayout("fleet").stream();
+        updateRetention(new UpdatePrepared(cluster.createToken(), stream.streamId(), stream.configVersion()), 9000);
+
+        assertThat(round)
+                .allSatisfy(abandoned ->
+                        assertThat(updateRetention(abandoned, 1000).toString()).contains("FENCED"));
+        assertThat(fetchRetentionMillis()).isEqualTo(9000);
+    }
+
+    @Test
     void failsTheLookupsOfAMissingStream() {
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(cluster.callController(new PrepareUpdate(cluster.createToken(), "missing"))

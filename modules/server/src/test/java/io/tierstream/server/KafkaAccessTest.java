@@ -19,6 +19,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.AlterConfigsOptions;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeConsumerGroupsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
@@ -31,6 +35,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
@@ -55,6 +60,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The refusal matrix of the Kafka port: every request without a token, and every topic operation beyond a token's rights. */
@@ -270,6 +276,38 @@ class KafkaAccessTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(Right.class)
+    void validatesAChangeOnlyForAnAdmin(Right right) throws Exception {
+        try (var admin = Admin.create(getSettings(createToken("validator", right, "private.")))) {
+            var setting = new AlterConfigOp(new ConfigEntry("retention.ms", "1"), AlterConfigOp.OpType.SET);
+            var results = List.of(
+                    admin.createTopics(
+                                    List.of(new NewTopic("private.new", 1, (short) 1)),
+                                    new CreateTopicsOptions().validateOnly(true))
+                            .all(),
+                    admin.incrementalAlterConfigs(
+                                    Map.of(new ConfigResource(ConfigResource.Type.TOPIC, TOPIC), List.of(setting)),
+                                    new AlterConfigsOptions().validateOnly(true))
+                            .all());
+            for (var result : results) {
+                if (right == Right.ADMIN) {
+                    result.get();
+                } else {
+                    assertThatThrownBy(result::get).hasCauseInstanceOf(TopicAuthorizationException.class);
+                }
+            }
+            var operations = admin.describeTopics(
+                            List.of(TOPIC), new DescribeTopicsOptions().includeAuthorizedOperations(true))
+                    .allTopicNames()
+                    .get()
+                    .get(TOPIC)
+                    .authorizedOperations();
+            assertThat(operations.containsAll(List.of(AclOperation.ALTER, AclOperation.ALTER_CONFIGS)))
+                    .isEqualTo(right == Right.ADMIN);
+        }
+    }
+
     /** kafka-python always requests them, and fails on the value that stands for an omitted field. */
     @Test
     void reportsTheAuthorizedOperationsIfTheyAreRequested() throws Exception {
@@ -287,7 +325,7 @@ class KafkaAccessTest {
             assertThat(admin.describeCluster(clusterOptions)
                             .authorizedOperations()
                             .get())
-                    .containsOnly(AclOperation.DESCRIBE);
+                    .containsOnly(AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS);
             assertThat(admin.describeConsumerGroups(List.of("audit"), groupOptions)
                             .all()
                             .get()

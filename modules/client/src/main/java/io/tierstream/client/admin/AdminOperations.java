@@ -66,6 +66,8 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The non-blocking form of {@link Admin}, which documents the operations. Confined to its cluster client's loop. */
@@ -105,26 +107,47 @@ public final class AdminOperations {
         return updateStream(name, update, TopicOptions.DEFAULT);
     }
 
-    /** New partitions first get their segment boundaries, and afterwards new segments, which have the topic's new numbering. */
     public CompletableFuture<Layout> updateStream(String name, StreamUpdate update, TopicOptions topic) {
-        if (!topic.hasPartitions()) {
-            return changeSettings(name, update, topic);
-        }
-        return getLayoutForChange(name)
-                .thenCompose(layout -> {
-                    Routing routing = layout.stream().config().routing();
-                    TopicOptions divided = topic.divideSegments(routing, layout.segments());
-                    return scaleSegments(layout.stream(), divided.computeBoundaries(routing), List.of())
-                            .thenCompose(ignored -> changeSettings(name, update, divided));
-                })
-                .thenCompose(layout -> LayoutParts.split(layout.segments())
+        var change = new StreamChange(update, topic);
+        return topic.hasPartitions()
+                ? updateStream(name, layout -> change)
+                : prepareUpdate(name).thenCompose(prepared -> applyPreparedChange(name, prepared, change));
+    }
+
+    /** Makes the change that {@code planner} computes from the stream's layout, and computes it again if the settings change meanwhile. */
+    public CompletableFuture<Layout> updateStream(String name, Function<Layout, StreamChange> planner) {
+        return getLayout(name).thenCompose(layout -> applyComputedChange(layout, planner));
+    }
+
+    private CompletableFuture<Layout> applyComputedChange(Layout layout, Function<Layout, StreamChange> planner) {
+        StreamInfo stream = layout.stream();
+        StreamChange change = planner.apply(layout);
+        guard.checkLookup();
+        CompletableFuture<Layout> attempt =
+                change.topic().hasPartitions() ? changePartitions(layout, change) : configureVersion(stream, change);
+        return repeatIfFenced(
+                attempt,
+                () -> getLayout(stream.name())
+                        .thenCompose(next -> applyComputedChange(StreamStarts.checkSameStream(stream, next), planner)));
+    }
+
+    /** New partitions first get their segment boundaries, and afterwards new segments, which have the topic's new numbering. */
+    private CompletableFuture<Layout> changePartitions(Layout layout, StreamChange change) {
+        StreamInfo stream = layout.stream();
+        Routing routing = stream.config().routing();
+        TopicOptions divided = change.topic().divideSegments(routing, layout.segments());
+        return scaleSegments(stream, divided.computeBoundaries(routing), List.of())
+                .thenCompose(ignored -> cluster.callController(
+                        new StreamChange(change.update(), divided).createRequest(createToken(), stream), Layout.class))
+                .thenCompose(changed -> LayoutParts.split(changed.segments())
                         .sendInOrder((index, part) -> scaleSegments(
-                                layout.stream(),
+                                stream,
                                 List.of(),
                                 part.stream()
                                         .map(segment -> segment.range().start())
                                         .toList())))
-                .thenCompose(ignored -> getLayout(name));
+                .thenCompose(ignored -> getLayout(stream.name()))
+                .thenCompose(moved -> awaitManifests(moved).thenApply(ignored -> moved));
     }
 
     private CompletableFuture<Layout> scaleSegments(
@@ -135,14 +158,6 @@ public final class AdminOperations {
                 Layout.class);
     }
 
-    private CompletableFuture<Layout> changeSettings(String name, StreamUpdate update, TopicOptions topic) {
-        return prepareUpdate(name)
-                .thenCompose(prepared -> configureStream(name, prepared, update, topic))
-                .thenCompose(layout -> update.retentionMillis() == null && update.retentionBytes() == null
-                        ? CompletableFuture.completedFuture(layout)
-                        : awaitManifests(layout).thenApply(ignored -> layout));
-    }
-
     private CompletableFuture<UpdatePrepared> prepareUpdate(String name) {
         return cluster.callController(new PrepareUpdate(createToken(), name), UpdatePrepared.class)
                 .thenApply(prepared -> {
@@ -151,33 +166,35 @@ public final class AdminOperations {
                 });
     }
 
-    /** Repeats the update, with a new lookup, if one with a later lookup has replaced the settings. */
-    private CompletableFuture<Layout> configureStream(
-            String name, UpdatePrepared prepared, StreamUpdate update, TopicOptions topic) {
-        var request = new ConfigureStream(
-                prepared.requestToken(),
-                name,
-                prepared.streamId(),
-                prepared.configVersion(),
-                update.segmentTargetBytesPerSecond(),
-                update.retentionMillis(),
-                update.priority(),
-                update.retentionBytes(),
-                update.quotaBytesPerSecond(),
-                update.addedColumns(),
-                update.storage(),
-                topic);
+    /** Repeats a change that does not depend on the settings, with a new lookup, if one with a later lookup has replaced them. */
+    private CompletableFuture<Layout> applyPreparedChange(String name, UpdatePrepared prepared, StreamChange change) {
+        return repeatIfFenced(
+                configureStream(change.createRequest(name, prepared)),
+                () -> applyChangeToStream(name, prepared.streamId(), change));
+    }
+
+    /** The controller refuses to change a recreated stream, which has another {@code streamId}. */
+    private CompletableFuture<Layout> applyChangeToStream(String name, long streamId, StreamChange change) {
+        return prepareUpdate(name)
+                .thenCompose(prepared -> applyPreparedChange(
+                        name, new UpdatePrepared(prepared.requestToken(), streamId, prepared.configVersion()), change));
+    }
+
+    private CompletableFuture<Layout> configureVersion(StreamInfo stream, StreamChange change) {
+        return configureStream(change.createRequest(createToken(), stream));
+    }
+
+    private CompletableFuture<Layout> configureStream(ConfigureStream request) {
         return cluster.callController(request, Layout.class)
-                .exceptionallyCompose(error -> Failures.unwrapError(error).getCode() == ErrorCode.FENCED
-                        // The first id stays, so that the controller refuses to change a recreated stream.
-                        ? prepareUpdate(name)
-                                .thenCompose(next -> configureStream(
-                                        name,
-                                        new UpdatePrepared(
-                                                next.requestToken(), prepared.streamId(), next.configVersion()),
-                                        update,
-                                        topic))
-                        : CompletableFuture.failedFuture(error));
+                .thenCompose(layout -> request.needsManifest()
+                        ? awaitManifests(layout).thenApply(ignored -> layout)
+                        : CompletableFuture.completedFuture(layout));
+    }
+
+    private static <T> CompletableFuture<T> repeatIfFenced(
+            CompletableFuture<T> attempt, Supplier<CompletableFuture<T>> repeat) {
+        return attempt.exceptionallyCompose(
+                error -> Failures.unwrapError(error).getCode() == ErrorCode.FENCED ? repeat.get() : attempt);
     }
 
     public CompletableFuture<Void> truncateStream(String name, Instant beforeTime) {
@@ -190,30 +207,20 @@ public final class AdminOperations {
     /** Raises the start offsets of partitions, and truncates the stream as far as all its partitions have been deleted. */
     public CompletableFuture<Layout> deleteRecords(StreamInfo stream, List<Topic.Deletion> deletions) {
         var topic = new TopicOptions(List.of(), 0, List.of(), List.of(), deletions);
-        return prepareUpdate(stream.name())
-                .thenCompose(prepared -> configureStream(
-                        stream.name(),
-                        new UpdatePrepared(prepared.requestToken(), stream.streamId(), prepared.configVersion()),
-                        new StreamUpdate(null, null, null),
-                        topic))
-                .thenApply(layout -> {
-                    truncateDeletedRecords(layout);
-                    return layout;
-                });
+        return applyChangeToStream(stream.name(), stream.streamId(), new StreamChange(topic))
+                .thenCompose(layout -> truncateDeletedRecords(layout).thenApply(ignored -> layout));
     }
 
-    /** Nothing waits for the truncation, which needs the object store. If it fails, the next deletion repeats it. */
-    private void truncateDeletedRecords(Layout layout) {
+    private CompletableFuture<Void> truncateDeletedRecords(Layout layout) {
         StreamInfo stream = layout.stream();
         List<Topic.Deletion> deletions = stream.getTopic().deletions();
         long beforeMicros = deletions.stream()
                 .mapToLong(Topic.Deletion::minAppendTimeMicros)
                 .min()
                 .orElse(0);
-        if (deletions.size() == stream.countPartitions() && beforeMicros > Math.max(layout.startTimeMicros(), 0)) {
-            var unused = cluster.callController(
-                    new TruncateStream(stream.name(), stream.streamId(), beforeMicros), Success.class);
-        }
+        return deletions.size() == stream.countPartitions() && beforeMicros > 0
+                ? removeEvents(layout, new TruncateStream(stream.name(), stream.streamId(), beforeMicros))
+                : CompletableFuture.completedFuture(null);
     }
 
     /** Returns the time before which it has truncated. It measures the age again if the cluster time is set meanwhile. */
@@ -223,15 +230,17 @@ public final class AdminOperations {
 
     private CompletableFuture<Instant> truncateByAge(Layout layout, Duration age) {
         StreamInfo stream = layout.stream();
-        return fetchReading(age)
-                .thenCompose(reading -> removeEvents(
-                                layout,
-                                new TruncateStream(
-                                        stream.name(), stream.streamId(), reading.timeMicros(), reading.timeVersion()))
-                        .thenApply(ignored -> toInstant(reading)))
-                .exceptionallyCompose(error -> Failures.unwrapError(error).getCode() == ErrorCode.FENCED
-                        ? truncateByAge(layout, age)
-                        : CompletableFuture.failedFuture(error));
+        return repeatIfFenced(
+                fetchReading(age)
+                        .thenCompose(reading -> removeEvents(
+                                        layout,
+                                        new TruncateStream(
+                                                stream.name(),
+                                                stream.streamId(),
+                                                reading.timeMicros(),
+                                                reading.timeVersion()))
+                                .thenApply(ignored -> toInstant(reading))),
+                () -> truncateByAge(layout, age));
     }
 
     /** See {@link GetClusterTime}. */

@@ -3,7 +3,7 @@ package io.tierstream.kafka.admin;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.StreamUpdate;
-import io.tierstream.client.admin.AdminOperations;
+import io.tierstream.client.admin.StreamChange;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.model.Limits;
@@ -113,42 +113,27 @@ public record ConfigRequests(TokenContext context) {
         if (resourceType != ConfigResource.Type.TOPIC.id()) {
             return completedFuture(new ApiError(Errors.INVALID_REQUEST, "only the settings of topics can be altered"));
         }
-        return TopicRequests.convertOutcome(context.getCluster()
-                .fetchCurrentLayout(name, false)
-                .thenCompose(layout -> {
-                    StreamInfo stream = layout.stream();
-                    SortedMap<String, String> values =
-                            new TreeMap<>(TopicSettings.of(stream).values());
-                    change.accept(values);
-                    var settings = new TopicSettings(values);
-                    settings.checkSizeLimit(name, stream.countPartitions());
-                    List<Topic.Setting> changes = Stream.concat(
-                                    stream.getTopic().settings().stream()
-                                            .map(setting -> new Topic.Setting(setting.name(), null)),
-                                    settings.selectStored().stream())
-                            .toList();
-                    return validateOnly
-                            ? completedFuture(layout)
-                            : new AdminOperations(context.getCluster(), guard)
-                                    .updateStream(
-                                            name,
-                                            createUpdate(stream, settings),
-                                            new TopicOptions(List.of(), 0, changes));
-                }));
+        return TopicRequests.convertOutcome(new TopicRequests(context)
+                .changeTopic(name, validateOnly, guard, layout -> planChange(layout.stream(), change)));
     }
 
-    /** It names only the limits that change, since an update with one waits for the object store. */
-    private static StreamUpdate createUpdate(StreamInfo stream, TopicSettings settings) {
-        long millis = settings.getLimit(TopicSettings.RETENTION);
-        long bytes = settings.isExpiring() && stream.countPartitions() > 1
+    /** It also names limits that the stream has already, since the bucket may lack those of an attempt that has timed out. */
+    private static StreamChange planChange(StreamInfo stream, Consumer<SortedMap<String, String>> change) {
+        SortedMap<String, String> values =
+                new TreeMap<>(TopicSettings.of(stream).values());
+        change.accept(values);
+        var settings = new TopicSettings(values);
+        settings.checkSizeLimit(stream.name(), stream.countPartitions());
+        List<Topic.Setting> changes = Stream.concat(
+                        stream.getTopic().settings().stream().map(setting -> new Topic.Setting(setting.name(), null)),
+                        settings.selectStored().stream())
+                .toList();
+        long retentionBytes = settings.isExpiring() && stream.countPartitions() > 1
                 ? stream.config().retentionBytes()
                 : settings.getLimit(TopicSettings.RETENTION_BYTES);
-        return new StreamUpdate(
-                null,
-                millis == stream.config().retentionMillis() ? null : millis,
-                null,
-                bytes == stream.config().retentionBytes() ? null : bytes,
-                null);
+        return new StreamChange(
+                new StreamUpdate(null, settings.getLimit(TopicSettings.RETENTION), null, retentionBytes, null),
+                new TopicOptions(List.of(), 0, changes));
     }
 
     private CompletableFuture<DescribeConfigsResult> describeResource(DescribeConfigsResource resource) {

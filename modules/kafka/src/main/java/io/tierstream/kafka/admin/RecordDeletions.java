@@ -8,7 +8,6 @@ import io.tierstream.kafka.context.KafkaErrors;
 import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.kafka.fetch.OffsetQueries;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
-import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.model.Topic.Deletion;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import java.util.List;
@@ -51,13 +50,8 @@ public record RecordDeletions(TokenContext context) {
                         .filter(deletion -> !deletion.isCompletedExceptionally())
                         .map(CompletableFuture::join)
                         .toList())
-                .thenCompose(valid -> layout.thenCompose(current -> {
-                    Topic known = current.stream().getTopic();
-                    List<Deletion> raised = valid.stream()
-                            .filter(deletion -> deletion.startOffset() > known.getStartOffset(deletion.partition()))
-                            .toList();
-                    return raised.isEmpty() ? completedFuture(current) : admin.deleteRecords(current.stream(), raised);
-                }));
+                .thenCompose(valid -> layout.thenCompose(current ->
+                        valid.isEmpty() ? completedFuture(current) : admin.deleteRecords(current.stream(), valid)));
         return Futures.collectResults(IntStream.range(0, deletions.size())
                         .mapToObj(index -> describeDeletion(
                                 topic.partitions().get(index).partitionIndex(),

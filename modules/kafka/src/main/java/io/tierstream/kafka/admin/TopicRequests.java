@@ -3,8 +3,8 @@ package io.tierstream.kafka.admin;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.admin.AdminOperations;
+import io.tierstream.client.admin.StreamChange;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.kafka.context.KafkaErrors;
@@ -12,6 +12,7 @@ import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Partitions;
+import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TopicOptions;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
@@ -92,24 +94,36 @@ public record TopicRequests(TokenContext context) {
 
     public CompletableFuture<CreatePartitionsResponseData> createPartitions(
             CreatePartitionsRequestData request, ChangeGuard guard) {
-        var admin = new AdminOperations(context.getCluster(), new TopicChangeGuard(guard));
+        var topicGuard = new TopicChangeGuard(guard);
         return Futures.collectResults(request.topics().stream()
-                        .map(topic -> convertOutcome(admin.getLayout(topic.name())
-                                        .thenCompose(layout -> {
-                                            TopicOptions partitions = parsePartitions(topic, layout);
-                                            return request.validateOnly()
-                                                    ? completedFuture(layout)
-                                                    : admin.updateStream(
-                                                            topic.name(),
-                                                            new StreamUpdate(null, null, null),
-                                                            partitions);
-                                        }))
+                        .map(topic -> convertOutcome(changeTopic(
+                                        topic.name(),
+                                        request.validateOnly(),
+                                        topicGuard,
+                                        layout -> new StreamChange(parsePartitions(topic, layout))))
                                 .thenApply(error -> new CreatePartitionsTopicResult()
                                         .setName(topic.name())
                                         .setErrorCode(error.error().code())
                                         .setErrorMessage(error.message())))
                         .toList())
                 .thenApply(results -> new CreatePartitionsResponseData().setResults(results));
+    }
+
+    /** Makes the change that {@code planner} computes from the current layout. With {@code validateOnly}, it only computes it. */
+    CompletableFuture<?> changeTopic(
+            String name, boolean validateOnly, ChangeGuard guard, Function<Layout, StreamChange> planner) {
+        var admin = new AdminOperations(context.getCluster(), guard);
+        return validateOnly
+                ? admin.getLayout(name).thenApply(planner).thenRun(() -> checkAdminRight(name))
+                : admin.updateStream(name, planner);
+    }
+
+    /** The controller checks the right for a change, but sees no validation. */
+    private void checkAdminRight(String topic) {
+        if (!context.getTokenInfo().allows(Right.ADMIN, topic)) {
+            throw Errors.TOPIC_AUTHORIZATION_FAILED.exception(
+                    "the token lacks the admin right for topic='%s'".formatted(topic));
+        }
     }
 
     private static TopicOptions parsePartitions(CreatePartitionsTopic topic, Layout layout) {
@@ -155,6 +169,7 @@ public record TopicRequests(TokenContext context) {
                     .thenApply(Layout::stream);
         }
         return context.getCluster().fetchCurrentLayout(topic.name(), false).handle((_, error) -> {
+            checkAdminRight(topic.name());
             if (error == null) {
                 throw Errors.TOPIC_ALREADY_EXISTS.exception("topic='%s' already exists".formatted(topic.name()));
             } else if (!Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)) {

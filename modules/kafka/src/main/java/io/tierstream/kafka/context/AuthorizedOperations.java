@@ -14,7 +14,7 @@ public final class AuthorizedOperations {
     private AuthorizedOperations() {}
 
     public static int encodeForCluster(TokenInfo token) {
-        return encodeOperations(AclOperation.DESCRIBE)
+        return encodeOperations(AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS)
                 | (token.allowsAnyStream(Right.APPEND) ? encodeOperations(AclOperation.IDEMPOTENT_WRITE) : 0)
                 | (token.isClusterAdmin() ? encodeOperations(AclOperation.CREATE) : 0);
     }
@@ -22,7 +22,13 @@ public final class AuthorizedOperations {
     public static int encodeForTopic(TokenInfo token, String topic) {
         int operations = (token.allows(Right.READ, topic) ? encodeOperations(AclOperation.READ) : 0)
                 | (token.allows(Right.APPEND, topic) ? encodeOperations(AclOperation.WRITE) : 0)
-                | (token.allows(Right.ADMIN, topic) ? encodeOperations(AclOperation.CREATE, AclOperation.DELETE) : 0);
+                | (token.allows(Right.ADMIN, topic)
+                        ? encodeOperations(
+                                AclOperation.CREATE,
+                                AclOperation.DELETE,
+                                AclOperation.ALTER,
+                                AclOperation.ALTER_CONFIGS)
+                        : 0);
         return operations == 0
                 ? 0
                 : operations | encodeOperations(AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS);

@@ -206,7 +206,7 @@ public sealed interface ControllerMessage extends Message {
     record UpdatePrepared(long requestToken, long streamId, long configVersion) implements ControllerMessage {}
 
     /**
-     * Changes the settings that are not null. The result is {@link Layout}; for a retention, columns or a storage, once the containers have it.
+     * Changes the settings that are not null. The result is {@link Layout}; if it {@link #needsManifest}, once the containers have it.
      *
      * @param configVersion the result is {@code FENCED} unless the stream still has it, or only updates that were prepared
      *     together with this one have replaced it, so that a delayed first attempt cannot undo a later update
@@ -225,7 +225,19 @@ public sealed interface ControllerMessage extends Message {
             List<DeclaredColumn> addedColumns,
             @Nullable Storage storage,
             @Nullable TopicOptions topic)
-            implements ControllerMessage {}
+            implements ControllerMessage {
+        /**
+         * Returns whether the bucket must record the change before it is confirmed, so that no restore undoes it. That does not
+         * depend on the present settings, which an unconfirmed attempt may have set.
+         */
+        public boolean needsManifest() {
+            return retentionMillis != null
+                    || retentionBytes != null
+                    || !addedColumns.isEmpty()
+                    || storage != null
+                    || (topic != null && !topic.equals(TopicOptions.DEFAULT));
+        }
+    }
 
     /** Lists streams in name order, from the first name after {@code afterName}. The result is {@link Streams}. */
     @TypeId(112)
