@@ -65,7 +65,7 @@ class GracePeriodTest {
 
     /** A lookup uses a cached layout, whose start time can be earlier than the stream's. */
     @Test
-    void latestEventBeforeTheStartTimeCanBeReturnedOnlyUntilItExpires() {
+    void latestEventBeforeTheStartTimeIsNotReturned() {
         Bytes key = Bytes.ofUtf8("b");
         scenario.appendEvents(STREAM_NAME, List.of(key));
         var earlyLayouts = new LayoutCache(scenario.getClient());
@@ -77,7 +77,7 @@ class GracePeriodTest {
         }
 
         assertThat(fetchLayout().expiryTimeMicros()).isLessThanOrEqualTo(event.appendTimeMicros());
-        assertThat(findLatestEvent(earlyLayouts, key).map(Event::offset)).contains(event.offset());
+        assertThat(findLatestEvent(earlyLayouts, key)).isEmpty();
         assertThat(findLatestEvent(new LayoutCache(scenario.getClient()), key)).isEmpty();
 
         appendEventsFor(GRACE_PERIOD.multipliedBy(2).plusSeconds(5));

@@ -14,7 +14,7 @@ final class ReadBounds {
     private final Selection selection;
     private final Interval start;
     private final @Nullable Interval end;
-    // The read began at an append time in [minStartMicros, maxStartMicros]. A lookup can return any unexpired event.
+    // The read began at an append time in [minStartMicros, maxStartMicros].
     private final long minStartMicros;
     private final long maxStartMicros;
 
@@ -22,9 +22,7 @@ final class ReadBounds {
         selection = read.getSelection();
         start = read.getStart();
         end = read.findEnd();
-        minStartMicros = read.getKind() == ReadHistory.Kind.LATEST
-                ? stream.getMinExpiryMicros(start.requestMicros())
-                : stream.getMinStartMicros(start.requestMicros());
+        minStartMicros = stream.getMinStartMicros(start.requestMicros());
         maxStartMicros = stream.getMaxStartMicros(start.responseMicros());
     }
 

@@ -75,12 +75,7 @@ public final class StreamHistory {
 
     /** Returns the earliest start time that the stream can have had at {@code nowMicros}. */
     public long getMinStartMicros(long nowMicros) {
-        return Math.max(getMinExpiryMicros(nowMicros), getConfirmedMicros(startAdvances, nowMicros));
-    }
-
-    /** Returns the append time before which every event had certainly expired at {@code nowMicros}. */
-    public long getMinExpiryMicros(long nowMicros) {
-        return getConfirmedMicros(truncations, nowMicros);
+        return Math.max(getConfirmedMicros(truncations, nowMicros), getConfirmedMicros(startAdvances, nowMicros));
     }
 
     private static long getConfirmedMicros(Queue<Truncation> truncations, long nowMicros) {

@@ -117,10 +117,15 @@ class HistoryCheckerTest {
     }
 
     @Test
-    void permitsOnlyALookupToReturnAnEventInItsGracePeriod() {
+    void detectsALatestEventInItsGracePeriod() {
         stream.recordStartAdvance(400, new Interval(500, 510));
         addRead(ReadHistory.Kind.LATEST, Selection.ALL, AFTER_APPENDS, 3);
-        assertViolations();
+        assertViolations(Promise.EXPIRY);
+    }
+
+    @Test
+    void detectsAReadOfAnEventInItsGracePeriod() {
+        stream.recordStartAdvance(400, new Interval(500, 510));
         addRead(Selection.ALL, 3);
         assertViolations(Promise.EXPIRY);
     }

@@ -8,6 +8,7 @@ import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.reader.EventFilter;
 import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.message.ControllerMessage.GetCurrentLayout;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.LatestMessage;
 import io.tierstream.protocol.message.LatestMessage.FindLatestEvents;
@@ -16,9 +17,11 @@ import io.tierstream.protocol.message.LatestMessage.LatestEvents;
 import io.tierstream.protocol.message.LatestMessage.LoadLatestEvents;
 import io.tierstream.protocol.message.LatestMessage.LoadedEvents;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TierstreamException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -53,6 +56,12 @@ final class LatestCursor {
 
     private boolean allContainersAdded;
 
+    /** The latest start time that the controller has reported. */
+    private long startMicros;
+
+    /** Up to this, the start time may have moved since, according to the pages that have arrived meanwhile. */
+    private long maxStartMicros = Long.MIN_VALUE;
+
     /** What one container has answered. */
     private final class Source {
         final int containerId;
@@ -77,6 +86,7 @@ final class LatestCursor {
     LatestCursor(ClusterClient cluster, Layout layout, EventFilter filter, long bufferBytes) {
         this.cluster = cluster;
         this.layout = layout;
+        this.startMicros = layout.startTimeMicros();
         this.keys = filter.getKeyRange();
         this.routingRange = filter.getRoutingRange();
         this.pageBytes = (int) Math.max(
@@ -110,13 +120,13 @@ final class LatestCursor {
         }
         if (requests.isEmpty()) {
             List<Event> events = new ArrayList<>();
-            Source unloaded = mergeEvents(events);
+            Source blocked = mergeEvents(events);
             if (!events.isEmpty()
-                    || (unloaded == null && sources.values().stream().noneMatch(Source::needsPage))) {
+                    || (blocked == null && sources.values().stream().noneMatch(Source::needsPage))) {
                 result.complete(events);
                 return;
-            } else if (unloaded != null) {
-                requests.add(loadRecords(unloaded));
+            } else if (blocked != null) {
+                requests.add(needsStartTime(blocked.events.element()) ? fetchStartTime() : loadRecords(blocked));
             }
         }
         Futures.handleOutcome(
@@ -160,21 +170,46 @@ final class LatestCursor {
     private CompletableFuture<Void> fetchPage(Source source) {
         List<Long> segmentIds = List.copyOf(source.uncheckedIds);
         Bytes firstKey = segmentIds.isEmpty() ? Objects.requireNonNull(source.nextKey) : keys.start();
-        var request =
-                new FindLatestEvents(getStream().streamId(), new KeyRange(firstKey, keys.end()), segmentIds, pageBytes);
+        var request = new FindLatestEvents(
+                getStream().streamId(),
+                new KeyRange(firstKey, keys.end()),
+                segmentIds,
+                pageBytes,
+                getStream().configVersion());
         return cluster.callContainer(source.containerId, request, LatestEvents.class)
                 .thenAccept(page -> {
                     source.uncheckedIds.subList(0, segmentIds.size()).clear();
                     source.events.clear();
-                    page.events().stream()
-                            .filter(event -> event.appendTimeMicros() >= layout.startTimeMicros())
-                            .forEach(source.events::add);
+                    source.events.addAll(page.events());
+                    maxStartMicros = Math.max(maxStartMicros, page.maxStartTimeMicros());
                     source.nextKey = page.nextKey();
                     addSegments(page.successors());
                 });
     }
 
-    /** Moves events to {@code output} until a source needs a page. Returns the source whose first event needs its record, if any. */
+    private boolean needsStartTime(LatestEvent event) {
+        return event.appendTimeMicros() < maxStartMicros;
+    }
+
+    /** Fails with {@code DATA_EXPIRED} if the stream's name has a new stream. */
+    private CompletableFuture<Void> fetchStartTime() {
+        return cluster.callController(new GetCurrentLayout(getStream().name(), false, true), Layout.class)
+                .thenAccept(current -> {
+                    if (current.stream().streamId() != getStream().streamId()) {
+                        throw new TierstreamException(
+                                ErrorCode.DATA_EXPIRED,
+                                "streamId=%d has been deleted"
+                                        .formatted(getStream().streamId()));
+                    }
+                    startMicros = current.startTimeMicros();
+                    maxStartMicros = Long.MIN_VALUE;
+                });
+    }
+
+    /**
+     * Moves events to {@code output} until a source needs a page. Returns the source whose first event needs the current start
+     * time or its record, if any.
+     */
     private @Nullable Source mergeEvents(List<Event> output) {
         while (sources.values().stream().noneMatch(Source::needsPage)) {
             Source latest = null;
@@ -184,11 +219,16 @@ final class LatestCursor {
                     latest = source;
                 }
             }
-            if (latest == null || latest.events.element().record() == null) {
-                return latest;
+            if (latest == null) {
+                return null;
             }
             LatestEvent event = latest.events.element();
-            output.add(decodeEvent(event));
+            if (event.appendTimeMicros() >= startMicros) {
+                if (needsStartTime(event) || event.record() == null) {
+                    return latest;
+                }
+                output.add(decodeEvent(event));
+            }
             for (Source source : sources.values()) {
                 if (!source.events.isEmpty() && source.events.element().key().equals(event.key())) {
                     source.events.remove();
@@ -211,7 +251,9 @@ final class LatestCursor {
                 .forEach(other ->
                         other.events.forEach(event -> latestByKey.merge(event.key(), event, LatestEvent::selectLater)));
         List<LatestEvent> unloaded = source.events.stream()
-                .filter(event -> event.record() == null && event.equals(latestByKey.get(event.key())))
+                .filter(event -> event.record() == null
+                        && event.appendTimeMicros() >= startMicros
+                        && event.equals(latestByKey.get(event.key())))
                 .toList();
         var request = new LoadLatestEvents(getStream().streamId(), unloaded, pageBytes);
         return cluster.callContainer(source.containerId, request, LoadedEvents.class)

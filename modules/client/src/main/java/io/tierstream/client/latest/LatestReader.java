@@ -44,7 +44,7 @@ public final class LatestReader {
         this.listener = listener;
     }
 
-    /** Returns the latest event of {@code key}. It fails after the request timeout, and needs no controller once the layout is cached. */
+    /** Returns the latest event of {@code key}. It fails after the request timeout. With a cached layout, only an event that may precede the start time needs the controller. */
     public static CompletableFuture<Optional<Event>> findEvent(
             ClusterClient cluster, LayoutCache layouts, String streamName, Bytes key) {
         return startCursor(cluster, layouts, streamName, ReaderOptions.DEFAULT.withKey(key))

@@ -3,6 +3,7 @@ package io.tierstream.protocol.message;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.schema.Since;
 import io.tierstream.protocol.schema.TypeId;
 import java.util.Comparator;
 import java.util.List;
@@ -51,9 +52,15 @@ public sealed interface LatestMessage extends Message {
      * @param keys a range of keys, not of routing bytes
      * @param segmentIds the segments whose successors the caller needs
      * @param maxBytes the page ends with the event that reaches this size
+     * @param configVersion of the settings in the caller's layout
      */
     @TypeId(1380)
-    record FindLatestEvents(long streamId, KeyRange keys, List<Long> segmentIds, int maxBytes)
+    record FindLatestEvents(
+            long streamId,
+            KeyRange keys,
+            List<Long> segmentIds,
+            int maxBytes,
+            @Since(value = 5, ignorable = true) long configVersion)
             implements LatestMessage {}
 
     /**
@@ -61,9 +68,15 @@ public sealed interface LatestMessage extends Message {
      *
      * @param nextKey where the next page starts, or null after the last one
      * @param successors of the sealed segments among those of the request
+     * @param maxStartTimeMicros the stream's start time may have moved up to this since the caller's layout. The page may omit
+     *     earlier events, so an earlier event of any container needs a check against the controller's start time.
      */
     @TypeId(1381)
-    record LatestEvents(List<LatestEvent> events, @Nullable Bytes nextKey, List<SegmentInfo> successors)
+    record LatestEvents(
+            List<LatestEvent> events,
+            @Nullable Bytes nextKey,
+            List<SegmentInfo> successors,
+            @Since(value = 5, ignorable = true) long maxStartTimeMicros)
             implements LatestMessage {}
 
     /** Asks for the records of events that {@link LatestEvents} named without them. The result is {@link LoadedEvents}. */

@@ -12,6 +12,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.store.catalog.Catalog;
 import io.tierstream.store.index.Tasks;
@@ -105,9 +106,10 @@ public final class LatestService {
 
     private CompletableFuture<LatestEvents> findEvents(FindLatestEvents request, Reservation reservation) {
         Limits.checkRange("maxBytes", request.maxBytes(), 1, LatestMessage.MAX_PAGE_BYTES);
-        if (context.state().findStream(request.streamId()) == null) { // Its first segments here may not exist yet.
+        // Its first segments here may not exist yet, or it has been deleted.
+        if (context.state().findStream(request.streamId()) == null) {
             request.segmentIds().forEach(segmentId -> checkExistence(segmentId, null));
-            return CompletableFuture.completedFuture(new LatestEvents(List.of(), null, List.of()));
+            return CompletableFuture.completedFuture(new LatestEvents(List.of(), null, List.of(), Long.MAX_VALUE));
         }
         getStream(request.streamId());
         if (!request.keys().isSingleKey()) {
@@ -119,12 +121,32 @@ public final class LatestService {
                     return addTieredEvents(request, recent);
                 })
                 .thenCombine(findSuccessors(request), (page, successors) -> {
-                    long startMicros = getStream(request.streamId()).getStartMicros();
+                    StoredStream stream = getStream(request.streamId());
                     List<LatestEvent> retained = page.events().stream()
-                            .filter(event -> event.appendTimeMicros() >= startMicros)
+                            .filter(event -> event.appendTimeMicros() >= stream.getStartMicros())
                             .toList();
-                    return new LatestEvents(retained, page.nextKey(), successors);
+                    return new LatestEvents(
+                            retained,
+                            page.nextKey(),
+                            successors,
+                            estimateMaxStartMicros(stream, request.configVersion()));
                 });
+    }
+
+    /**
+     * A container learns of a limit's start time only after the grace period. A limit passes only tiered events, and one of other
+     * settings than the caller's is unknown. Half of an age limit is the margin for the error of the clocks.
+     */
+    private long estimateMaxStartMicros(StoredStream stream, long callerConfigVersion) {
+        StreamConfig config = stream.getInfo().config();
+        long limitMicros = Long.MIN_VALUE;
+        if (config.retentionBytes() > 0 || stream.getInfo().configVersion() != callerConfigVersion) {
+            limitMicros = stream.findMinUntieredMicros();
+        } else if (config.retentionMillis() > 0) {
+            limitMicros =
+                    context.clock().getTimeMicros() - TimeUnit.MILLISECONDS.toMicros(config.retentionMillis()) / 2;
+        }
+        return Math.max(stream.getStartMicros(), limitMicros);
     }
 
     private CompletableFuture<List<SegmentInfo>> findSuccessors(FindLatestEvents request) {

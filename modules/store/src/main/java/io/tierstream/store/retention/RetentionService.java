@@ -164,11 +164,7 @@ public final class RetentionService {
                         : intervals.stream().reduce(StoredInterval::mergeWith).stream()
                                 .toList(),
                 stream.getSliceTotals().storedBytes(),
-                stream.getUnfinishedSegments().stream()
-                        .flatMap(segment -> segment.getRuns().stream().limit(1))
-                        .mapToLong(run -> run.getWindow().getMinAppendTimeMicros())
-                        .min()
-                        .orElse(Long.MAX_VALUE));
+                stream.findMinUntieredMicros());
     }
 
     private void appendRecord(RetentionRecord record) {

@@ -78,6 +78,15 @@ public final class StoredStream {
         return startMicros;
     }
 
+    /** Returns a lower bound on the append times of the untiered events, or {@link Long#MAX_VALUE} if there are none. */
+    public long findMinUntieredMicros() {
+        return getUnfinishedSegments().stream()
+                .flatMap(segment -> segment.getRuns().stream().limit(1))
+                .mapToLong(run -> run.getWindow().getMinAppendTimeMicros())
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     public boolean isDropped() {
         return dropped;
     }
