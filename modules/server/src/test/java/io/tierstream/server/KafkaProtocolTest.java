@@ -51,6 +51,8 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -112,6 +114,29 @@ class KafkaProtocolTest {
         AbstractResponse response = exchangeRequest(new ConsumerGroupHeartbeatRequestData().setGroupId("g"));
 
         assertThat(response.errorCounts()).containsOnlyKeys(Errors.UNSUPPORTED_VERSION);
+    }
+
+    /** Sarama before 1.46 sends this version without negotiating, if it is configured for Kafka 2.5 or later. */
+    @Test
+    void answersAnOffsetFetchOfVersion7() throws IOException {
+        exchangeRequest(createCommit("version-7", TOPIC, 1, 0));
+        var header = new RequestHeader(ApiKeys.OFFSET_FETCH, (short) 7, "", 1);
+        var request = new OffsetFetchRequestData()
+                .setGroupId("version-7")
+                .setTopics(null)
+                .setRequireStable(true);
+        byte[] frame = Utils.toArray(
+                RequestUtils.serialize(header.data(), header.headerVersion(), request, header.apiVersion()));
+
+        try (Socket socket = sendFrame(frame.length, frame)) {
+            var input = new DataInputStream(socket.getInputStream());
+            var response = (OffsetFetchResponseData)
+                    AbstractResponse.parseResponse(ByteBuffer.wrap(input.readNBytes(input.readInt())), header)
+                            .data();
+            assertThat(response.topics())
+                    .extracting(OffsetFetchResponseTopic::name)
+                    .containsExactly(TOPIC);
+        }
     }
 
     @Test

@@ -51,18 +51,18 @@ final class EventTimeSeek implements SegmentReader.Listener {
 
     /** Completes {@code result} with that time, or with {@code limitMicros}. It stops when another caller completes {@code result}. */
     static void findAppendTime(
-            RangePartition partition, Layout start, TimeRank tails, long limitMicros, CompletableFuture<Long> result) {
+            RangePartition partition, Layout start, TimeRank end, long limitMicros, CompletableFuture<Long> result) {
         if (limitMicros <= Math.max(start.startTimeMicros(), 0)) {
             result.complete(limitMicros);
             return;
         }
         var seek = new EventTimeSeek(partition, start, limitMicros, result);
         seek.reader.limitTo(new StreamCut(
-                SegmentMap.ofOverlapping(tails.members().stream()
+                SegmentMap.ofOverlapping(end.members().stream()
                         .map(member -> member.link().segment())
                         .toList()),
                 partition.getRange(),
-                tails.members().stream()
+                end.members().stream()
                         .map(member -> member.link().tail())
                         .collect(Collectors.toMap(SegmentTail::segmentId, tail -> tail))));
         seek.startSegments(seek.frontier.getSegments());

@@ -40,6 +40,7 @@ public final class RangePartition {
     private Topic topic;
     private @Nullable CompletableFuture<Layout> start;
     private @Nullable CompletableFuture<TimeRank> tails;
+    private @Nullable CompletableFuture<TimeRank> endRank;
 
     /** {@code latest} may be stale. */
     public RangePartition(TopicClient client, Layout latest, int index) {
@@ -119,6 +120,7 @@ public final class RangePartition {
     /**
      * Returns a position shortly before {@code offset}, or nothing if that is out of range. For an offset that a restore or a change of
      * the partitions has replaced, it returns the first position that its consumer may not have read, which has a greater offset.
+     * So it does for an expired offset of a prefix topic, which only other keys' events may have followed.
      *
      * @param checkStart whether an expired offset must be detected here, which can need the object store. Otherwise its reader fails.
      */
@@ -193,9 +195,14 @@ public final class RangePartition {
         return tails;
     }
 
-    private CompletableFuture<TimeRank> findEndRank() {
-        return findTails()
-                .thenCompose(end -> counter.findRank(topic.getLastNumbering(), getEndMicros(end), getSegments(end)));
+    /** Returns the end of every search of this object. Its members' tails can be later than those of {@link #findTails}. */
+    CompletableFuture<TimeRank> findEndRank() {
+        if (endRank == null) {
+            endRank = findTails()
+                    .thenCompose(
+                            end -> counter.findRank(topic.getLastNumbering(), getEndMicros(end), getSegments(end)));
+        }
+        return endRank;
     }
 
     /** A successor's last append time starts at its parents', so the active segments bound all events. */
@@ -245,7 +252,8 @@ public final class RangePartition {
                     RankCut direct = offset < low.getMaxOffset() ? null : findInOnlySegment(low, offset);
                     return direct == null ? readCut(low) : completedFuture(direct);
                 })
-                .thenApply(cut -> Optional.of(cut).filter(found -> found.offset() <= offset));
+                .thenApply(cut -> Optional.of(cut)
+                        .filter(found -> found.offset() <= offset || getStream().findOwnPrefixTopic() != null));
     }
 
     /** Searches over time for a rank shortly before {@code offset}. Interpolation and bisection alternate, since loads are uneven. */

@@ -38,8 +38,8 @@ public final class TimestampScan implements PartitionListener {
                 result,
                 partition
                         .fetchStart()
-                        .thenCombine(partition.findTails(), (start, tails) -> {
-                            EventTimeSeek.findAppendTime(partition, start, tails, minMicros, fromMicros);
+                        .thenCombine(partition.findEndRank(), (start, end) -> {
+                            EventTimeSeek.findAppendTime(partition, start, end, minMicros, fromMicros);
                             return fromMicros;
                         })
                         .thenCompose(seek -> seek.thenCompose(partition::findTime)));

@@ -137,7 +137,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private final AtomicBoolean advanceQueued = new AtomicBoolean();
     private @Nullable FetchSession fetchSession;
     private IdleConnectionLimiter.@Nullable Scope retainedConnections;
-    private ClientKind clientKind = ClientKind.OTHER;
+    private ClientKind clientKind = ClientKind.UNNAMED;
     private long unauthenticatedBytes;
 
     /** The length of the complete requests that have not been decoded. */
@@ -542,7 +542,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
             case SaslHandshakeRequestData data -> completedFuture(sasl.selectMechanism(data, header.apiVersion()));
             case SaslAuthenticateRequestData data -> completedFuture(sasl.authenticate(data));
             case ProduceRequestData data -> applyProduceTimeout(data, startProduce(data, frame));
-            case FetchRequestData data -> getFetchSession().fetchRecords(data);
+            case FetchRequestData data -> getFetchSession().fetchRecords(data, clientKind);
             case ListOffsetsRequestData data -> new OffsetQueries(getTokenContext()).listOffsets(data, clientKind);
             case OffsetForLeaderEpochRequestData data -> LeaderEpochs.findEndOffsets(getTokenContext(), data);
             case InitProducerIdRequestData data ->

@@ -26,7 +26,7 @@ public final class SupportedApis {
                 12); // librdkafka lowers a partition count only for a new topic id, from version 10.
         addApi(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 3, 4);
         addApi(ApiKeys.OFFSET_COMMIT, 2, 7);
-        addApi(ApiKeys.OFFSET_FETCH, 1, 5);
+        addApi(ApiKeys.OFFSET_FETCH, 1, 7); // Sarama before 1.46 sends up to 7 without negotiating.
         addApi(ApiKeys.FIND_COORDINATOR, 0, 2);
         addApi(ApiKeys.JOIN_GROUP, 0, 9);
         addApi(ApiKeys.HEARTBEAT, 0, 3);

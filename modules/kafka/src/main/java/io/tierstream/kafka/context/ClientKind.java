@@ -2,13 +2,20 @@ package io.tierstream.kafka.context;
 
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 
-/** Selects among error codes, because clients differ in which ones they retry without end, and in which they show a message. */
+/** Selects among equivalent answers. Clients differ in the errors that they retry or show, and in how they pass offsets without records. */
 public enum ClientKind {
     /** Kafka's own client, on which Flink and Spark are built. */
     JAVA,
-    OTHER;
+    OTHER,
+
+    /** Has not sent its software's name, like kafka-go, kafkajs and all clients before Kafka 2.4. */
+    UNNAMED;
 
     public static ClientKind of(ApiVersionsRequestData request) {
-        return request.clientSoftwareName().equals("apache-kafka-java") ? JAVA : OTHER;
+        return switch (request.clientSoftwareName()) {
+            case "apache-kafka-java" -> JAVA;
+            case "" -> UNNAMED;
+            default -> OTHER;
+        };
     }
 }

@@ -3,6 +3,7 @@ package io.tierstream.kafka.fetch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.reader.ReadMemory;
+import io.tierstream.kafka.context.ClientKind;
 import io.tierstream.kafka.context.CursorOwner;
 import io.tierstream.kafka.context.KafkaLoop;
 import io.tierstream.kafka.context.LeaderEpochs;
@@ -56,7 +57,11 @@ public final class FetchSession implements CursorOwner {
     private record Item(TopicPartition partition, FetchPartition request, PartitionCursor cursor) {}
 
     private record PendingFetch(
-            FetchRequestData request, List<Item> items, CompletableFuture<FetchResponseData> response, Timer timer) {}
+            FetchRequestData request,
+            List<Item> items,
+            ClientKind clientKind,
+            CompletableFuture<FetchResponseData> response,
+            Timer timer) {}
 
     public FetchSession(TokenContext context) {
         this.loop = context.getLoop();
@@ -66,6 +71,10 @@ public final class FetchSession implements CursorOwner {
     }
 
     public CompletableFuture<FetchResponseData> fetchRecords(FetchRequestData request) {
+        return fetchRecords(request, ClientKind.JAVA);
+    }
+
+    public CompletableFuture<FetchResponseData> fetchRecords(FetchRequestData request, ClientKind clientKind) {
         if (request.sessionId() != 0) {
             return completedFuture(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()));
         }
@@ -86,12 +95,16 @@ public final class FetchSession implements CursorOwner {
                 reader.getCursor(
                         key, partition.fetchOffset(), LeaderEpochs.normalizeEpoch(partition.currentLeaderEpoch())))));
         if (isReady(request, items)) {
-            return completedFuture(createResponse(request, items));
+            return completedFuture(createResponse(request, items, clientKind));
         }
         dropPausedCursors(startNanos);
         long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.clamp(request.maxWaitMs(), 0, MAX_WAIT_MILLIS));
         pending = new PendingFetch(
-                request, items, new CompletableFuture<>(), eventLoop.schedule(waitNanos, this::completeFetch));
+                request,
+                items,
+                clientKind,
+                new CompletableFuture<>(),
+                eventLoop.schedule(waitNanos, this::completeFetch));
         return pending.response;
     }
 
@@ -191,11 +204,11 @@ public final class FetchSession implements CursorOwner {
         if (fetch != null) {
             pending = null;
             fetch.timer.cancel();
-            fetch.response.complete(createResponse(fetch.request, fetch.items));
+            fetch.response.complete(createResponse(fetch.request, fetch.items, fetch.clientKind));
         }
     }
 
-    private FetchResponseData createResponse(FetchRequestData request, List<Item> items) {
+    private FetchResponseData createResponse(FetchRequestData request, List<Item> items, ClientKind clientKind) {
         responseNanos = eventLoop.getNanos();
         var response = new FetchResponseData();
         int maxBytes = Math.min(request.maxBytes(), MAX_RESPONSE_BYTES);
@@ -211,9 +224,10 @@ public final class FetchSession implements CursorOwner {
                 data.setErrorCode(cursor.error.error().code());
                 reader.dropCursor(item.partition);
             }
-            data.setHighWatermark(cursor.getHighWatermark()).setLastStableOffset(data.highWatermark());
+            data.setHighWatermark(cursor.getHighWatermark(clientKind)).setLastStableOffset(data.highWatermark());
+            data.setLogStartOffset(Math.min(cursor.startOffset, cursor.getNextOffset()));
             BaseRecords records = cursor.takeRecords(
-                    Math.min(item.request.partitionMaxBytes(), maxBytes - byteCount), byteCount == 0);
+                    Math.min(item.request.partitionMaxBytes(), maxBytes - byteCount), byteCount == 0, clientKind);
             byteCount += records.sizeInBytes();
             response.responses().getLast().partitions().add(data.setRecords(records));
         }

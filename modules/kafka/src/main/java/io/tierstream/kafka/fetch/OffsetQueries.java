@@ -110,9 +110,7 @@ public final class OffsetQueries {
         List<CompletableFuture<ListOffsetsPartitionResponse>> results = new ArrayList<>();
         for (ListOffsetsPartition partition : topic.partitions()) {
             var result = new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
-            results.add(runQuery(
-                            layout,
-                            known -> findOffset(openLog(known, partition.partitionIndex()), partition.timestamp()))
+            results.add(runQuery(layout, known -> findOffset(known, partition.partitionIndex(), partition.timestamp()))
                     .handleAsync(
                             (match, error) -> error == null
                                     ? result.setOffset(match.offset()).setTimestamp(match.timestamp())
@@ -194,11 +192,12 @@ public final class OffsetQueries {
         return startOffset == 0 ? log : new TrimmedLog(context, searches, log, startOffset);
     }
 
-    private CompletableFuture<Match> findOffset(PartitionLog log, long timestamp) {
+    private CompletableFuture<Match> findOffset(Layout layout, int partition, long timestamp) {
+        PartitionLog log = openLog(layout, partition);
         if (timestamp >= 0 || timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
             CompletableFuture<Optional<Match>> search = timestamp >= 0
                     ? log.findRecord(Math.min(timestamp, MAX_TIMESTAMP))
-                    : MaxTimestampSearch.findRecord(context, searches, log);
+                    : MaxTimestampSearch.findRecord(context, searches, log, layout.stream(), partition);
             return search.thenApply(
                     match -> match.orElse(new Match(ListOffsetsResponse.UNKNOWN_OFFSET, RecordBatch.NO_TIMESTAMP)));
         }

@@ -2,6 +2,7 @@ package io.tierstream.kafka.fetch;
 
 import io.tierstream.client.Event;
 import io.tierstream.client.topic.EventLeases;
+import io.tierstream.kafka.context.ClientKind;
 import io.tierstream.kafka.context.LeaderEpochs;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -11,7 +12,9 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.BaseRecords;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ApiError;
@@ -41,6 +44,10 @@ final class PartitionCursor {
     /** When the owner last reported the partition's end. */
     long watermarkNanos;
 
+    /** The partition's earliest offset as of {@link #startOffsetNanos}, or -1 if it is unknown. */
+    long startOffset = -1;
+
+    long startOffsetNanos;
     boolean refreshing;
     long requestNanos;
 
@@ -67,10 +74,19 @@ final class PartitionCursor {
         return bufferedBytes;
     }
 
-    /** Clients take a watermark at their position for the partition's end, so a stale one is reported as unknown. */
-    long getHighWatermark() {
+    /**
+     * Clients take a watermark at their position for the partition's end, so a stale one is reported as unknown. For a client that is
+     * not sent the final gap, the partition ends before it.
+     */
+    long getHighWatermark(ClientKind clientKind) {
+        long endOffset = clientKind == ClientKind.UNNAMED && isAtFinalGap() ? nextOffset : highWatermark;
         boolean stale = requestNanos - watermarkNanos > 2 * WATERMARK_INTERVAL_NANOS;
-        return stale && highWatermark == nextOffset ? UNKNOWN_WATERMARK : highWatermark;
+        return stale && endOffset == nextOffset ? UNKNOWN_WATERMARK : endOffset;
+    }
+
+    /** Returns whether offsets remain before the partition's end, of which none has a record. */
+    private boolean isAtFinalGap() {
+        return buffer.isEmpty() && nextOffset < receivedOffset && highWatermark == receivedOffset;
     }
 
     void confirmWatermark(long endOffset, long nowNanos) {
@@ -100,11 +116,9 @@ final class PartitionCursor {
     }
 
     /** Removes events for a batch of at most {@code maxBytes}, or with {@code atLeastOne} a single larger event. */
-    BaseRecords takeRecords(int maxBytes, boolean atLeastOne) {
+    BaseRecords takeRecords(int maxBytes, boolean atLeastOne, ClientKind clientKind) {
         if (buffer.isEmpty()) {
-            return nextOffset < receivedOffset && highWatermark == receivedOffset
-                    ? takeSkippedOffsets()
-                    : MemoryRecords.EMPTY;
+            return isAtFinalGap() ? takeSkippedOffsets(clientKind) : MemoryRecords.EMPTY;
         }
         long firstOffset = buffer.element().offset();
         List<FetchedBatch.Entry> entries = new ArrayList<>();
@@ -127,9 +141,31 @@ final class PartitionCursor {
         return new FetchedBatch(leaderEpoch, entries);
     }
 
-    /** Returns a batch without records, as compaction leaves in Kafka, which moves the consumer to the partition's end. */
-    private MemoryRecords takeSkippedOffsets() {
+    /**
+     * Moves the consumer to the partition's end. librdkafka takes a batch without records for a truncated one, and commits no offset after
+     * it. kafka-go returns to offset 1 after such a batch, and delivers control records, so it stays before the gap.
+     */
+    private MemoryRecords takeSkippedOffsets(ClientKind clientKind) {
+        if (clientKind == ClientKind.UNNAMED) {
+            return MemoryRecords.EMPTY;
+        }
         nextOffset = receivedOffset;
+        return clientKind == ClientKind.JAVA ? createEmptyBatch() : createControlBatch();
+    }
+
+    /** Returns the marker that ends a transaction, which clients pass without delivering it. */
+    private MemoryRecords createControlBatch() {
+        return MemoryRecords.withEndTransactionMarker(
+                nextOffset - 1,
+                RecordBatch.NO_TIMESTAMP,
+                leaderEpoch,
+                0,
+                (short) 0,
+                new EndTransactionMarker(ControlRecordType.COMMIT, 0));
+    }
+
+    /** Returns a batch without records, as compaction leaves in Kafka. */
+    private MemoryRecords createEmptyBatch() {
         ByteBuffer batch = ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
         DefaultRecordBatch.writeEmptyHeader(
                 batch,

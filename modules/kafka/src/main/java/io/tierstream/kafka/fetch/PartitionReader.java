@@ -6,18 +6,26 @@ import io.tierstream.client.topic.PartitionListener;
 import io.tierstream.client.topic.SegmentFeed;
 import io.tierstream.kafka.context.KafkaErrors;
 import io.tierstream.kafka.context.TokenContext;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +39,9 @@ final class PartitionReader {
     /** An estimate for a cursor without events, its subscription, and the requests that locate it. */
     static final long CURSOR_BYTES = 1 << 10;
 
+    /** The earliest offset can cost a slice of each segment, and clients use it only for metrics. */
+    private static final long START_OFFSET_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private final TokenContext context;
     private final EventLoop loop;
     private final SegmentFeed feed;
@@ -39,6 +50,8 @@ final class PartitionReader {
 
     /** The partitions that were being read when events of one of them had expired. */
     private final Set<TopicPartition> possiblyExpired = new HashSet<>();
+
+    private boolean searchingStartOffset;
 
     /**
      * Creates a reader without cursors.
@@ -63,12 +76,14 @@ final class PartitionReader {
             dropCursor(partition);
             cursor = new PartitionCursor(offset);
             cursor.leaderEpoch = leaderEpoch;
+            cursor.startOffsetNanos = loop.getNanos();
             context.getLoop().getHeap().cursors().addBytes(CURSOR_BYTES);
             cursors.put(partition, cursor);
             locateCursor(partition, cursor);
         }
         cursor.requestNanos = loop.getNanos();
         refreshWatermark(cursor);
+        refreshStartOffset(partition, cursor);
         return cursor;
     }
 
@@ -112,6 +127,35 @@ final class PartitionReader {
         });
     }
 
+    /** Searches for one partition at a time. No fetch waits for it, and after a failure the offset is unknown. */
+    private void refreshStartOffset(TopicPartition partition, PartitionCursor cursor) {
+        if (searchingStartOffset || cursor.requestNanos - cursor.startOffsetNanos < START_OFFSET_INTERVAL_NANOS) {
+            return;
+        }
+        searchingStartOffset = true;
+        var topic = new ListOffsetsTopic()
+                .setName(partition.topic())
+                .setPartitions(List.of(new ListOffsetsPartition()
+                        .setPartitionIndex(partition.partition())
+                        .setTimestamp(ListOffsetsRequest.EARLIEST_TIMESTAMP)));
+        var _ = new OffsetQueries(context)
+                .listOffsets(new ListOffsetsRequestData().setTopics(List.of(topic)))
+                .thenAccept(response -> {
+                    searchingStartOffset = false;
+                    cursor.startOffset =
+                            response.topics().getFirst().partitions().getFirst().offset();
+                    cursor.startOffsetNanos = loop.getNanos();
+                });
+    }
+
+    private static boolean isStartingAtZero(Layout layout) {
+        Topic topic = layout.stream().getTopic();
+        return layout.startTimeMicros() == Long.MIN_VALUE
+                && topic.deletions().isEmpty()
+                && (layout.stream().config().isPartitioned()
+                        || topic.getLastNumbering().originOffset() == 0);
+    }
+
     private void locateCursor(TopicPartition partition, PartitionCursor cursor) {
         new OffsetQueries(context)
                 .locateOffset(partition, cursor.getNextOffset(), cursor.leaderEpoch, possiblyExpired.remove(partition))
@@ -124,6 +168,9 @@ final class PartitionReader {
                         return;
                     }
                     cursor.confirmWatermark(found.location().endOffset(), loop.getNanos());
+                    if (isStartingAtZero(found.layout())) {
+                        cursor.startOffset = 0;
+                    }
                     cursor.reader = found.location()
                             .readerFactory()
                             .apply(

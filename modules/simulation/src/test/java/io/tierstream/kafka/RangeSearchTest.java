@@ -1,0 +1,125 @@
+package io.tierstream.kafka;
+
+import static io.tierstream.kafka.SimulatedListeners.TOPIC;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.MAX_TIMESTAMP;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierstream.client.StreamUpdate;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.PrefixTopic;
+import io.tierstream.protocol.model.TopicOptions;
+import io.tierstream.testkit.Latency;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.junit.jupiter.api.Test;
+
+/** Searches for offsets in the partition of an ordered stream that has the keys below "3". */
+class RangeSearchTest {
+    private final SimulatedListeners listeners = new SimulatedListeners(1, false);
+    private final TopicAppender appender = new TopicAppender(listeners);
+    private final SimulatedConsumer consumer = new SimulatedConsumer(listeners, 0, 0);
+
+    @Test
+    void prefixTopicContinuesAfterTheEventsOfOtherKeysHaveExpired() {
+        listeners.awaitResult(listeners.admin.updateStream(
+                TOPIC,
+                new StreamUpdate(null, null, null),
+                TopicOptions.DEFAULT.withPrefixTopics(List.of(new PrefixTopic(TOPIC + ".one", Bytes.ofUtf8("1"))))));
+        appender.appendEvents("1", 3, 0);
+        appender.appendEvents("2", 10, 0);
+        truncateStream();
+        appender.appendEvents("1", 2, 0);
+
+        assertThat(new SimulatedConsumer(listeners, 1, TOPIC + ".one", 0).readToEnd(3))
+                .containsOnlyKeys(13L, 14L);
+        assertThatThrownBy(() -> consumer.readToEnd(3)).isInstanceOf(OffsetOutOfRangeException.class);
+    }
+
+    @Test
+    void findsTheGreatestTimestampWhileEventsFromTheFutureAreAppended() {
+        appender.splitStream(List.of("1", "2"));
+        appender.appendEvents("0", 1, 0, getTimeMicros());
+        listeners.world.getNetwork().setLatency(Latency.between(Duration.ofMillis(1), Duration.ofMillis(10)));
+        scheduleFutureEvents();
+
+        for (int attempt = 0; attempt < 20; attempt++) {
+            assertThat(consumer.listOffset(MAX_TIMESTAMP)).isNotNegative();
+        }
+    }
+
+    @Test
+    void findsTheGreatestTimestampBeforeLateEventsWithoutReadingTheHistory() {
+        for (int index = 0; index < 40; index++) {
+            appender.appendEvents("0", 1000, 0, getTimeMicros());
+            appender.flushStream();
+        }
+        appender.appendEvents("0", 1000, 0, 1000);
+        long getCount = listeners.cluster.getObjectStore().getGetCount();
+
+        assertThat(consumer.listOffset(MAX_TIMESTAMP)).isEqualTo(39_000);
+        assertThat(listeners.cluster.getObjectStore().getGetCount() - getCount).isLessThan(20);
+    }
+
+    @Test
+    void retriesContinueASearchForTheGreatestTimestamp() {
+        byte[] keyBytes = new byte[400];
+        for (int index = 0; index < 3000; index++) {
+            listeners.world.getRandom().nextBytes(keyBytes);
+            appender.appendEvents("0" + HexFormat.of().formatHex(keyBytes), 1, 0, index == 1500 ? 9000 : 1000);
+            if (index % 50 == 49) {
+                appender.flushStream();
+            }
+        }
+        listeners
+                .world
+                .getNetwork()
+                .limitBandwidth(listeners.processes.getFirst().getAddress(), 60_000);
+        assertThatThrownBy(() -> consumer.listOffset(MAX_TIMESTAMP)).isInstanceOf(RetriableException.class);
+
+        assertThat(retryListOffset(MAX_TIMESTAMP, 8)).isEqualTo(1500);
+    }
+
+    @Test
+    void fetchReportsTheEarliestOffset() {
+        appender.appendEvents("0", 3, 0);
+        assertThat(consumer.fetchRecords(0).logStartOffset()).isZero();
+
+        truncateStream();
+        for (int index = 0; index < 80; index++) { // Each waits for 500 ms.
+            consumer.fetchRecords(3);
+        }
+        assertThat(consumer.fetchRecords(3).logStartOffset()).isEqualTo(3);
+    }
+
+    private long retryListOffset(long timestamp, int maxRetryCount) {
+        try {
+            return consumer.listOffset(timestamp);
+        } catch (RetriableException exception) {
+            assertThat(maxRetryCount).as("remaining retries").isPositive();
+            return retryListOffset(timestamp, maxRetryCount - 1);
+        }
+    }
+
+    private void scheduleFutureEvents() {
+        listeners.client.getLoop().schedule(Duration.ofMillis(1).toNanos(), () -> {
+            appender.startAppend(String.valueOf(appender.values.size() % 3), 0, getTimeMicros() + 2_000_000);
+            scheduleFutureEvents();
+        });
+    }
+
+    private long getTimeMicros() {
+        return listeners.client.getLoop().getWallTimeMicros();
+    }
+
+    private void truncateStream() {
+        listeners.world.runFor(Duration.ofSeconds(2));
+        Instant time = listeners.awaitResult(listeners.admin.fetchClusterTime(Duration.ZERO));
+        listeners.awaitResult(listeners.admin.truncateStream(TOPIC, time.minusSeconds(1)));
+        listeners.world.runFor(Duration.ofSeconds(30));
+    }
+}
