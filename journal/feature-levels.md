@@ -25,4 +25,5 @@ A connection's version then decides only whether ignorable fields are sent. The 
 - A running node no longer halts when most voters refuse its version: with two voters upgraded too far, it was the only correct one.
 - While enum ids were optional, a constant that was inserted without one took the id of its neighbour. They are now required.
 
-`bin/check-upgrade` has the only real second build, since level 5 does not exist. Its patch changes no fixed layout and no container record.
+Until level 5 existed, `bin/check-upgrade` made its second build with a patch, which changed no fixed layout and no container record. It now starts from a build of `8798e18f`,
+so its rollback meets whatever the current code stores under its load.

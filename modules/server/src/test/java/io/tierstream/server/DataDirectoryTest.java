@@ -106,10 +106,10 @@ class DataDirectoryTest {
 
     @Test
     void refusesAnotherFormatVersion() throws IOException {
-        Files.writeString(path.resolve("identity"), "format.version=5\nnode.id=1\n");
+        Files.writeString(path.resolve("identity"), "format.version=6\nnode.id=1\n");
 
         assertThatThrownBy(() -> DataDirectory.open(path, 1))
-                .hasMessageContainingAll("format.version=5", "format.version=4");
+                .hasMessageContainingAll("format.version=6", "format.version=5");
     }
 
     @Test
@@ -119,9 +119,11 @@ class DataDirectoryTest {
             assertThat(DataDirectory.readFormatVersion(path)).isEqualTo(4);
 
             directory.saveFormatVersion(5);
+            assertThat(DataDirectory.readFormatVersion(path)).isEqualTo(5);
+            directory.saveFormatVersion(6);
 
             assertThatThrownBy(() -> DataDirectory.readFormatVersion(path))
-                    .hasMessageContainingAll("format.version=5", "use a later release");
+                    .hasMessageContainingAll("format.version=6", "use a later release");
         }
     }
 

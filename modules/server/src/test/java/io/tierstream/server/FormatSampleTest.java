@@ -160,7 +160,9 @@ class FormatSampleTest {
         "2/cluster.zip, 63625f9698b294c0fbabde02c9eca09655a8cda901c48decc544f1dee2dd8baf",
         "2/records.tsv, 9f4a8a610f2d14077fef0031b564f2e98659a592e1f00c7834290a5e5981148d",
         "3/cluster.zip, f88ee3335264870b310c5b73040fb0f76279af311d04bdb9999a7215c6d89edc",
-        "3/records.tsv, f9ba116b4b1a9d8c72db35420a4c0dcfea440da54a827530d0708dd15e2b738f"
+        "3/records.tsv, f9ba116b4b1a9d8c72db35420a4c0dcfea440da54a827530d0708dd15e2b738f",
+        "4/cluster.zip, 6fa6157c39c9526e7e7544380f83d608ff71cad18b5c7ee7eecfce8f9da1747b",
+        "4/records.tsv, e6b6fd60b9c21b41e78133dbfa8e8b478e82f1b7ed6ed86ae5e2917724a1003f"
     })
     void releasedSampleIsUnchanged(String fileName, String expectedSha256) throws Exception {
         byte[] content = Files.readAllBytes(SAMPLES_DIRECTORY.resolve(fileName));

@@ -117,6 +117,7 @@ class ClientLimitsTest implements ConnectionHandler {
     private Socket sendMessages(Message message, int count) throws IOException {
         ByteBuf bytes = Unpooled.buffer();
         Preamble.write(bytes, Service.HISTORY);
+        bytes.setByte(5, RecordCodec.FORMAT_VERSION); // With this minVersion, the node sends no version frame.
         byte[] frame = RecordCodec.encodeToArray(Message.class, message);
         for (int index = 0; index < count; index++) {
             bytes.writeInt(frame.length).writeBytes(frame);

@@ -221,7 +221,7 @@ class SocketConnectionTest {
     private static ByteBuf createPreamble() {
         ByteBuf bytes = Unpooled.buffer();
         Preamble.write(bytes, Service.JOURNAL);
-        return bytes;
+        return bytes.setByte(5, RecordCodec.FORMAT_VERSION); // With this minVersion, the node sends no version frame.
     }
 
     /** Sends {@code request} one byte at a time, and returns the failure that precedes the end of the stream. */
