@@ -59,7 +59,9 @@ final class KafkaLagCounter {
                 .map(group -> new GroupOffsets(
                         group.name(),
                         group.memberCount(),
-                        group.offsets().stream().filter(this::belongsToStream).toList()))
+                        group.offsets().stream()
+                                .filter(commit -> commit.belongsTo(layout.stream()))
+                                .toList()))
                 .filter(group -> !group.offsets().isEmpty())
                 .toList();
         this.commitsByPartition = groups.stream()
@@ -98,12 +100,6 @@ final class KafkaLagCounter {
                 .thenApply(lags -> describeGroups(
                         index -> lags.get(index).describeDefault(),
                         commit -> lags.get(commit.partition()).describeCommit(commit.offset())));
-    }
-
-    private boolean belongsToStream(CommittedOffset commit) {
-        return commit.streamId() == layout.stream().streamId()
-                && commit.partition() >= 0
-                && commit.partition() < layout.stream().countPartitions();
     }
 
     private List<CommittedOffset> getCommits(int partition) {

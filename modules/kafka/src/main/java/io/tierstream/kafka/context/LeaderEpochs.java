@@ -42,9 +42,9 @@ public final class LeaderEpochs {
         return epoch >= FIRST_EPOCH ? epoch : NONE;
     }
 
-    /** Throws {@code FENCED_LEADER_EPOCH} if {@code epoch} is that of an earlier stream. */
+    /** Throws {@code FENCED_LEADER_EPOCH} if {@code epoch} is that of another stream than the live {@code stream}. */
     public static void checkEpoch(int epoch, StreamInfo stream) {
-        if (isOfEarlierStream(epoch, stream)) {
+        if (isOfOtherStream(epoch, stream)) {
             throw Errors.FENCED_LEADER_EPOCH.exception(
                     "leaderEpoch=%d belongs to another topic than the present '%s'".formatted(epoch, stream.name()));
         }
@@ -82,15 +82,17 @@ public final class LeaderEpochs {
 
     /** The stream's own epoch has no end, so an offset beyond the partition's end still fails in its fetch. */
     private static EpochEndOffset describeEnd(OffsetForLeaderPartition partition, StreamInfo stream) {
-        return isOfEarlierStream(partition.currentLeaderEpoch(), stream)
+        return isOfOtherStream(partition.currentLeaderEpoch(), stream)
                 ? new EpochEndOffset().setErrorCode(Errors.FENCED_LEADER_EPOCH.code())
                 : new EpochEndOffset()
                         .setLeaderEpoch(partition.leaderEpoch())
-                        .setEndOffset(isOfEarlierStream(partition.leaderEpoch(), stream) ? 0 : Long.MAX_VALUE);
+                        .setEndOffset(isOfOtherStream(partition.leaderEpoch(), stream) ? 0 : Long.MAX_VALUE);
     }
 
-    /** A later epoch shows only that {@code stream} is from a stale layout. */
-    private static boolean isOfEarlierStream(int epoch, StreamInfo stream) {
-        return normalizeEpoch(epoch) != NONE && epoch < computeEpoch(stream.streamId());
+    /** The other stream's epoch can be the greater one, since a prefix topic has the id of an older stream. */
+    private static boolean isOfOtherStream(int epoch, StreamInfo stream) {
+        return normalizeEpoch(epoch) != NONE
+                && computeEpoch(stream.streamId()) != NONE
+                && epoch != computeEpoch(stream.streamId());
     }
 }

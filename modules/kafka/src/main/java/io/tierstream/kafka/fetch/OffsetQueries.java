@@ -13,6 +13,7 @@ import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.model.Topic.Deletion;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -37,10 +37,15 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Resolves the partition offsets of one ListOffsets, Fetch or DeleteRecords request. */
 public final class OffsetQueries {
     static final long MAX_TIMESTAMP = Long.MAX_VALUE / 1000 - 1000;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(OffsetQueries.class);
+    private static final int TRANSLATED_COMMITS_LEVEL = 5;
 
     /** How long the offsets of one topic wait for those of the others. */
     private static final long MAX_TOPIC_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -73,11 +78,37 @@ public final class OffsetQueries {
                         .locateOffset(offset, checkStart)
                         .thenApply(found -> {
                             LeaderEpochs.checkEpoch(leaderEpoch, layout.stream());
+                            checkPartitionsUnchanged(layout.stream(), offset);
                             return new FoundOffset(
                                     layout,
                                     found.orElseThrow(() -> Errors.OFFSET_OUT_OF_RANGE.exception(
                                             "offset=%d is outside partition=%s".formatted(offset, partition))));
                         }));
+    }
+
+    /**
+     * A consumer that jumped to the new offsets would pass an end offset that it has stored, and miss the added partitions. No client
+     * resets its position at this error. The offset 0 stands for the start, and a coordinator of feature level 4 translates no commit.
+     */
+    private void checkPartitionsUnchanged(StreamInfo stream, long offset) {
+        if (offset > 0
+                && !stream.config().isPartitioned()
+                && stream.getTopic().precedesPartitions(offset)
+                && context.getLoop().getBrokers().view().featureLevel() >= TRANSLATED_COMMITS_LEVEL) {
+            LOGGER.warn(
+                    "A Kafka consumer of topic='{}' has offset={} from before a change of the partitions; give it a new position",
+                    stream.name(),
+                    offset);
+            throw Errors.POLICY_VIOLATION.exception(
+                    "offset=%d precedes a change of the partitions of topic='%s'".formatted(offset, stream.name()));
+        }
+    }
+
+    /** See {@link PartitionLog#translateOffset}. */
+    public CompletableFuture<Long> translateOffset(Layout layout, int partition, long offset) {
+        return layout.stream().getTopic().precedesLastNumbering(offset)
+                ? openLog(layout, partition).translateOffset(offset)
+                : CompletableFuture.completedFuture(offset);
     }
 
     public CompletableFuture<ListOffsetsResponseData> listOffsets(ListOffsetsRequestData request) {
@@ -143,13 +174,49 @@ public final class OffsetQueries {
                 throw Errors.OFFSET_OUT_OF_RANGE.exception(
                         "offset=%d is outside the range [0, %d]".formatted(offset, endOffset));
             }
-            var appendTimeMicros = new AtomicLong();
-            return RecordScan.scanRecords(context, searches, log, startOffset - 1, startOffset, (_, event) -> {
-                        appendTimeMicros.set(event.appendTimeMicros());
-                        return false;
-                    })
-                    .thenApply(_ -> new Deletion(partition, startOffset, appendTimeMicros.get()));
+            if (layout.stream().config().isPartitioned()) {
+                return findAppendTime(log, startOffset - 1, startOffset)
+                        .thenApply(timeMicros -> new Deletion(partition, startOffset, timeMicros.orElse(0L)));
+            }
+            if (startOffset > 0 && layout.stream().getTopic().precedesPartitions(startOffset)) {
+                throw Errors.INVALID_REQUEST.exception(
+                        "offset=%d precedes a change of the topic's partitions".formatted(offset));
+            }
+            // A deletion in a later numbering replaces the stored one, so it must not end before that.
+            return log.translateOffset(startOffset)
+                    .thenCombine(log.findStartOffset(), Math::max)
+                    .thenCompose(present -> planRangeDeletion(layout, partition, present));
         });
+    }
+
+    /**
+     * The append time locates the deletion after a restore. If the offsets before it have no record of the partition, the next record or
+     * the end has such a time too.
+     */
+    private CompletableFuture<Deletion> planRangeDeletion(Layout layout, int partition, long startOffset) {
+        var log = new RangeLog(context, layout, partition, searches);
+        return log.findStartOffset()
+                .thenCompose(firstOffset -> startOffset <= firstOffset
+                        ? CompletableFuture.completedFuture(0L)
+                        : log.findEndOffset()
+                                .thenCompose(endOffset -> findAppendTime(log, startOffset - 1, endOffset))
+                                .thenCompose(timeMicros -> timeMicros
+                                        .map(CompletableFuture::completedFuture)
+                                        .orElseGet(log::findLastAppendTime)))
+                .thenApply(timeMicros -> new Deletion(partition, startOffset, timeMicros));
+    }
+
+    /** Returns the append time of the first record in [{@code startOffset}, {@code endOffset}). */
+    private CompletableFuture<Optional<Long>> findAppendTime(PartitionLog log, long startOffset, long endOffset) {
+        List<Long> timesMicros = new ArrayList<>(1);
+        return RecordScan.scanRecords(
+                        context,
+                        searches,
+                        log,
+                        startOffset,
+                        endOffset,
+                        (_, event) -> !timesMicros.add(event.appendTimeMicros()))
+                .thenApply(_ -> timesMicros.stream().findFirst());
     }
 
     /** {@code recentLayout} can be that of a deleted stream. If another stream has its name, {@code query} is repeated with that one. */
@@ -180,16 +247,18 @@ public final class OffsetQueries {
 
     private PartitionLog openLog(Layout layout, int partition) {
         TopicPartitions.checkReadable(layout.stream(), partition);
-        PartitionLog log = layout.stream().config().isPartitioned()
-                ? new ChainLog(context, layout, partition, searches, () -> fetchStart(layout.stream()))
-                : new RangeLog(context, layout, partition, searches);
-        long startOffset = layout.stream()
-                .getTopic()
-                .getStartOffset(partition
-                        + layout.stream()
-                                .getTopic()
-                                .findPartition(layout.stream().getTopicKeys().start()));
-        return startOffset == 0 ? log : new TrimmedLog(context, searches, log, startOffset);
+        Topic topic = layout.stream().getTopic();
+        Deletion deletion = topic.findDeletion(
+                partition + topic.findPartition(layout.stream().getTopicKeys().start()));
+        if (layout.stream().config().isPartitioned()) {
+            var log = new ChainLog(context, layout, partition, searches, () -> fetchStart(layout.stream()));
+            return deletion == null
+                    ? log
+                    : new TrimmedLog(
+                            context, searches, log, () -> CompletableFuture.completedFuture(deletion.startOffset()));
+        }
+        var log = new RangeLog(context, layout, partition, searches);
+        return deletion == null ? log : new TrimmedLog(context, searches, log, () -> log.translateDeletion(deletion));
     }
 
     private CompletableFuture<Match> findOffset(Layout layout, int partition, long timestamp) {

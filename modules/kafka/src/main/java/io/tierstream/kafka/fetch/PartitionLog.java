@@ -29,6 +29,11 @@ interface PartitionLog {
     /** Returns the first record whose timestamp is at least {@code timestamp}, which is not negative and fits in microseconds. */
     CompletableFuture<Optional<Match>> findRecord(long timestamp);
 
+    /** Returns {@code offset}, or if a renumbering has replaced it, the first offset that its consumer may not have read. */
+    default CompletableFuture<Long> translateOffset(long offset) {
+        return CompletableFuture.completedFuture(offset);
+    }
+
     /**
      * Returns nothing if {@code offset} is out of range.
      *

@@ -11,6 +11,7 @@ import io.tierstream.client.topic.TimestampScan;
 import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.Topic;
 import java.io.Reader;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +64,37 @@ final class RangeLog implements PartitionLog {
                                 : completedFuture(earlier))
                 .thenApply(found -> Optional.ofNullable(found.event())
                         .map(event -> new Match(found.offset(), FetchedBatch.getTimestamp(event))));
+    }
+
+    @Override
+    public CompletableFuture<Long> translateOffset(long offset) {
+        Topic topic = layout.stream().getTopic();
+        if (!topic.precedesLastNumbering(offset)) {
+            return completedFuture(offset);
+        }
+        return topic.precedesPartitions(offset)
+                ? findStartOffset()
+                : searches.submitSearch(() -> partition.findOffset(offset, true))
+                        .thenApply(found ->
+                                found.map(cut -> Math.max(cut.offset(), offset)).orElse(offset));
+    }
+
+    /** Returns the present offset of the first record that {@code deletion} has left. */
+    CompletableFuture<Long> translateDeletion(Topic.Deletion deletion) {
+        return layout.stream().getTopic().isRenumbered(deletion)
+                ? TranslatedDeletions.of(context)
+                        .findStartOffset(
+                                layout.stream(),
+                                deletion,
+                                () -> translateOffset(deletion.startOffset())
+                                        .thenCompose(offset -> offset == deletion.startOffset()
+                                                ? completedFuture(offset)
+                                                : partition.translateDeletion(deletion)))
+                : completedFuture(deletion.startOffset());
+    }
+
+    CompletableFuture<Long> findLastAppendTime() {
+        return partition.findLastAppendTime();
     }
 
     @Override

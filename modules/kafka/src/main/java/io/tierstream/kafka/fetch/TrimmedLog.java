@@ -7,13 +7,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
-/** A {@link PartitionLog} without the records before {@code startOffset}, which DeleteRecords has removed. */
-record TrimmedLog(TokenContext context, SearchQueue searches, PartitionLog log, long startOffset)
+/**
+ * A {@link PartitionLog} without the records that DeleteRecords has removed.
+ *
+ * @param startSupplier returns the offset after those records, in their present numbering
+ */
+record TrimmedLog(
+        TokenContext context, SearchQueue searches, PartitionLog log, Supplier<CompletableFuture<Long>> startSupplier)
         implements PartitionLog {
     @Override
     public CompletableFuture<Long> findStartOffset() {
-        return log.findStartOffset().thenApply(offset -> Math.max(offset, startOffset));
+        return log.findStartOffset().thenCombine(startSupplier.get(), Math::max);
     }
 
     @Override
@@ -23,18 +29,46 @@ record TrimmedLog(TokenContext context, SearchQueue searches, PartitionLog log, 
 
     @Override
     public CompletableFuture<Optional<Match>> findRecord(long timestamp) {
-        return log.findRecord(timestamp)
-                .thenCompose(match -> match.isPresent() && match.get().offset() < startOffset
-                        ? findEndOffset().thenCompose(endOffset -> scanForRecord(timestamp, endOffset))
-                        : completedFuture(match));
+        return startSupplier
+                .get()
+                .thenCompose(startOffset -> log.findRecord(timestamp)
+                        .thenCompose(match -> match.isPresent() && match.get().offset() < startOffset
+                                ? findEndOffset()
+                                        .thenCompose(endOffset -> scanForRecord(timestamp, startOffset, endOffset))
+                                : completedFuture(match)));
     }
 
     @Override
-    public CompletableFuture<Optional<Location>> locateOffset(long offset, boolean checkStart) {
-        return offset < startOffset ? completedFuture(Optional.empty()) : log.locateOffset(offset, checkStart);
+    public CompletableFuture<Long> translateOffset(long offset) {
+        return log.translateOffset(offset)
+                .thenCompose(translated -> translated == offset
+                        ? completedFuture(offset)
+                        : startSupplier.get().thenApply(startOffset -> Math.max(translated, startOffset)));
     }
 
-    private CompletableFuture<Optional<Match>> scanForRecord(long timestamp, long endOffset) {
+    /** Only an offset that is still that of a deleted record is out of range. One that was replaced continues at the start. */
+    @Override
+    public CompletableFuture<Optional<Location>> locateOffset(long offset, boolean checkStart) {
+        return startSupplier
+                .get()
+                .thenCompose(startOffset -> offset >= startOffset
+                        ? log.locateOffset(offset, checkStart)
+                        : translateOffset(offset)
+                                .thenCompose(translated -> translated == offset
+                                        ? completedFuture(Optional.empty())
+                                        : log.locateOffset(translated, checkStart)
+                                                .thenApply(
+                                                        found -> found.map(location -> skipTo(translated, location)))));
+    }
+
+    private static Location skipTo(long offset, Location location) {
+        return new Location(location.endOffset(), (feed, listener) -> {
+            listener.onProgress(offset);
+            return location.readerFactory().apply(feed, listener);
+        });
+    }
+
+    private CompletableFuture<Optional<Match>> scanForRecord(long timestamp, long startOffset, long endOffset) {
         List<Match> matches = new ArrayList<>(1);
         return RecordScan.scanRecords(context, searches, log, startOffset, endOffset, (offset, event) -> {
                     if (FetchedBatch.getTimestamp(event) >= timestamp) {

@@ -14,6 +14,7 @@ import io.tierstream.kafka.context.KafkaErrors;
 import io.tierstream.kafka.context.LeaderEpochs;
 import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.kafka.context.TopicPartitions;
+import io.tierstream.kafka.fetch.OffsetQueries;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.TableMessage.Table;
 import io.tierstream.protocol.message.TableMessage.TableEntry;
@@ -95,8 +96,10 @@ public record CommittedOffsets(TokenContext context, GroupCoordinator coordinato
                     }
                     Set<String> keys = entries.stream().map(TableEntry::key).collect(Collectors.toSet());
                     implied.stream()
+                            .filter(offset -> !group.hasOffset(
+                                    GroupTables.formatKey(offset.topic(), offset.partition()), offset.streamId()))
                             .map(CommittedOffsets::encodeEntry)
-                            .filter(entry -> !keys.contains(entry.key()) && !group.hasOffset(entry.key()))
+                            .filter(entry -> !keys.contains(entry.key()))
                             .forEach(entries::add);
                     return entries.isEmpty()
                             ? completedFuture(response)
@@ -115,8 +118,8 @@ public record CommittedOffsets(TokenContext context, GroupCoordinator coordinato
                 groupId,
                 group -> renumbered.stream()
                                 .allMatch(stream -> IntStream.range(0, stream.countPartitions())
-                                        .allMatch(partition ->
-                                                group.hasOffset(GroupTables.formatKey(stream.name(), partition))))
+                                        .allMatch(partition -> group.hasOffset(
+                                                GroupTables.formatKey(stream.name(), partition), stream.streamId())))
                         ? completedFuture(List.of())
                         : context.getLoop()
                                 .submitTableRead(() -> coordinator.fetchTable(context, groupId))
@@ -207,30 +210,33 @@ public record CommittedOffsets(TokenContext context, GroupCoordinator coordinato
                             .filter(offset ->
                                     request.topics() == null || requestedPartitions.containsKey(offset.topic()))
                             .toList();
-                    List<CommittedOffset> offsets = stored.stream()
-                            .filter(offset -> request.topics() == null
-                                    || requestedPartitions
-                                            .getOrDefault(offset.topic(), Set.of())
-                                            .contains(offset.partition()))
-                            .toList();
-                    offsets.forEach(offset -> reservation.addEntry(
-                            offset.topic().length() + offset.metadata().length()));
+                    Predicate<CommittedOffset> isRequested = offset -> request.topics() == null
+                            || requestedPartitions
+                                    .getOrDefault(offset.topic(), Set.of())
+                                    .contains(offset.partition());
+                    stored.stream()
+                            .filter(isRequested)
+                            .forEach(offset -> reservation.addEntry(
+                                    offset.topic().length() + offset.metadata().length()));
                     Map<String, CompletableFuture<Layout>> layouts =
                             fetchLayouts(stored.stream().map(CommittedOffset::topic));
+                    var queries = new OffsetQueries(context);
                     return waitForLayouts(layouts)
-                            .thenCompose(_ -> Futures.collectResults(offsets.stream()
-                                    .filter(offset -> isCurrent(offset, requireNonNull(layouts.get(offset.topic()))))
-                                    .map(offset ->
-                                            limitToRestoredEnd(offset, requireNonNull(layouts.get(offset.topic()))))
+                            .thenCompose(_ -> Futures.collectResults(Stream.concat(
+                                            stored.stream(), findImpliedOffsets(stored, listStreams(layouts)).stream())
+                                    .filter(isRequested)
+                                    .filter(offset -> isCurrent(
+                                            offset,
+                                            requireNonNull(layouts.get(offset.topic())),
+                                            request.topics() != null))
+                                    .map(offset -> translateOffset(
+                                            offset, requireNonNull(layouts.get(offset.topic())), queries))
                                     .toList()))
                             .thenApply(current -> {
                                 Map<String, Map<Integer, CommittedOffset>> offsetsByTopic = new TreeMap<>();
-                                Stream.concat(
-                                                current.stream(),
-                                                findImpliedOffsets(stored, listStreams(layouts)).stream())
-                                        .forEach(offset -> offsetsByTopic
-                                                .computeIfAbsent(offset.topic(), _ -> new TreeMap<>())
-                                                .put(offset.partition(), offset));
+                                current.forEach(offset -> offsetsByTopic
+                                        .computeIfAbsent(offset.topic(), _ -> new TreeMap<>())
+                                        .put(offset.partition(), offset));
                                 var response = new OffsetFetchResponseData();
                                 if (request.topics() == null) {
                                     offsetsByTopic.forEach((topic, committed) -> response.topics()
@@ -290,16 +296,24 @@ public record CommittedOffsets(TokenContext context, GroupCoordinator coordinato
                 .thenApply(keys -> keys.stream().flatMap(List::stream).toList());
     }
 
+    /** Clients compare a commit with the partition's bounds, so it must be in their numbering. */
+    private CompletableFuture<CommittedOffset> translateOffset(
+            CommittedOffset offset, CompletableFuture<Layout> layout, OffsetQueries queries) {
+        if (layout.isCompletedExceptionally() || !offset.belongsTo(layout.join().stream())) {
+            return completedFuture(offset);
+        }
+        return layout.join().stream().config().isPartitioned()
+                ? limitToRestoredEnd(offset, layout.join())
+                : queries.translateOffset(layout.join(), offset.partition(), offset.offset())
+                        .thenApply(offset::withOffset);
+    }
+
     /** A restore of format version 1 has reused the offsets of lost records, and an earlier commit must not skip the new ones. */
-    private CompletableFuture<CommittedOffset> limitToRestoredEnd(
-            CommittedOffset offset, CompletableFuture<Layout> layout) {
-        return layout.isCompletedExceptionally()
-                        || !layout.join().stream().config().isPartitioned()
-                        || getGeneration(layout.join()) <= offset.generation()
+    private CompletableFuture<CommittedOffset> limitToRestoredEnd(CommittedOffset offset, Layout layout) {
+        return getGeneration(layout) <= offset.generation()
                 ? completedFuture(offset)
                 : context.getPartitions()
-                        .limitToGeneration(
-                                layout.join().stream(), offset.partition(), offset.offset(), offset.generation())
+                        .limitToGeneration(layout.stream(), offset.partition(), offset.offset(), offset.generation())
                         .thenApply(offset::withOffset);
     }
 
@@ -307,10 +321,13 @@ public record CommittedOffsets(TokenContext context, GroupCoordinator coordinato
         return Generations.getGeneration(layout.segments().getFirst().segmentId());
     }
 
-    private static boolean isCurrent(CommittedOffset offset, CompletableFuture<Layout> layout) {
-        return layout.isCompletedExceptionally()
-                ? !Completions.hasCode(layout.exceptionNow(), ErrorCode.STREAM_NOT_FOUND)
-                : layout.join().stream().streamId() <= offset.streamId();
+    /** A {@code named} partition can be newer than {@code layout}, whose stream id is confirmed, but whose partitions may be stale. */
+    private static boolean isCurrent(CommittedOffset offset, CompletableFuture<Layout> layout, boolean named) {
+        if (layout.isCompletedExceptionally()) {
+            return !Completions.hasCode(layout.exceptionNow(), ErrorCode.STREAM_NOT_FOUND);
+        }
+        StreamInfo stream = layout.join().stream();
+        return named ? offset.streamId() == stream.streamId() : offset.belongsTo(stream);
     }
 
     private OffsetFetchResponseTopic describeTopic(
@@ -338,7 +355,7 @@ public record CommittedOffsets(TokenContext context, GroupCoordinator coordinato
         if (!context.mayRead(stream.name())) {
             throw Errors.TOPIC_AUTHORIZATION_FAILED.exception();
         }
-        TopicPartitions.checkWritable(stream, partition.partitionIndex());
+        TopicPartitions.checkReadable(stream, partition.partitionIndex());
         if (partition.committedOffset()
                 != 0) { // A consumer that has returned to 0 keeps the old epoch until its next record.
             LeaderEpochs.checkEpoch(partition.committedLeaderEpoch(), stream);

@@ -4,6 +4,7 @@ import static io.tierstream.client.kafka.GroupTables.CONTAINER_ID;
 import static io.tierstream.client.kafka.GroupTables.TABLE_PREFIX;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tierstream.client.kafka.CommittedOffset;
 import io.tierstream.client.kafka.GroupSnapshot;
 import io.tierstream.client.kafka.GroupSnapshot.MemberSettings;
 import io.tierstream.client.kafka.TableCodec;
@@ -54,6 +55,7 @@ public final class GroupCoordinator {
     private static final long MIN_UNLOAD_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long GROUP_OVERHEAD_BYTES = 2 << 10;
     private static final long OFFSET_KEY_BYTES = 160;
+    private static final long UNKNOWN_STREAM_ID = -1;
     private static final Set<Errors> MEMBERSHIP_ERRORS =
             Set.of(Errors.UNKNOWN_MEMBER_ID, Errors.ILLEGAL_GENERATION, Errors.FENCED_INSTANCE_ID);
 
@@ -67,7 +69,10 @@ public final class GroupCoordinator {
         final ConsumerGroup membership;
         private final String groupId;
         private final TableHandle table;
-        private final Set<String> offsetKeys = new HashSet<>();
+
+        /** The keys of the stored offsets. A stream id is unknown if the token that loaded the group may not read it. */
+        private final Map<String, Long> streamIdsByKey = new HashMap<>();
+
         private final Set<String> keysStoredDuringCleanup = new HashSet<>();
         private long updateNanos = getNanos() - RENEWAL_INTERVAL_NANOS;
         private long cleanupNanos = updateNanos;
@@ -84,7 +89,7 @@ public final class GroupCoordinator {
                 if (entry.key().equals(GroupSnapshot.TABLE_KEY)) {
                     snapshot = TableCodec.decode(GroupSnapshot.class, entry);
                 } else {
-                    offsetKeys.add(entry.key());
+                    streamIdsByKey.put(entry.key(), decodeStreamId(entry));
                 }
             }
             this.membership = new ConsumerGroup(
@@ -134,26 +139,26 @@ public final class GroupCoordinator {
         }
 
         boolean exists() {
-            return membership.getState() != GroupState.EMPTY || !offsetKeys.isEmpty();
+            return membership.getState() != GroupState.EMPTY || !streamIdsByKey.isEmpty();
         }
 
         /** Here and below, {@code requester} has the token that may read the topics of the changed offsets. */
         public CompletableFuture<Void> storeOffsets(TokenContext requester, List<TableEntry> offsets) {
             for (TableEntry entry : offsets) {
-                offsetKeys.add(entry.key());
+                streamIdsByKey.put(entry.key(), decodeStreamId(entry));
                 keysStoredDuringCleanup.add(entry.key());
             }
             return updateTable(requester, offsets);
         }
 
-        boolean hasOffset(String key) {
-            return offsetKeys.contains(key);
+        boolean hasOffset(String key, long streamId) {
+            return streamIdsByKey.getOrDefault(key, UNKNOWN_STREAM_ID) == streamId;
         }
 
         /** {@code keys} need not exist. */
         CompletableFuture<Void> removeOffsets(TokenContext requester, List<String> keys) {
             List<TableEntry> removals = keys.stream()
-                    .filter(offsetKeys::remove)
+                    .filter(streamIdsByKey.keySet()::remove)
                     .map(key -> new TableEntry(key, null))
                     .toList();
             return removals.isEmpty() ? CompletableFuture.completedFuture(null) : updateTable(requester, removals);
@@ -169,7 +174,7 @@ public final class GroupCoordinator {
             table.setCluster(requester.getCluster());
             table.fetchLatest().thenCompose(search).thenAccept(keys -> {
                 for (String key : keys) {
-                    if (!closed && !keysStoredDuringCleanup.contains(key) && offsetKeys.remove(key)) {
+                    if (!closed && !keysStoredDuringCleanup.contains(key) && streamIdsByKey.remove(key) != null) {
                         updateTable(requester, List.of(new TableEntry(key, null)));
                     }
                 }
@@ -191,16 +196,17 @@ public final class GroupCoordinator {
         }
 
         CompletableFuture<Void> deleteGroup(TokenContext requester) {
-            if (!offsetKeys.stream()
+            if (!streamIdsByKey.keySet().stream()
                     .map(TableMessage::findTopic)
                     .filter(Objects::nonNull)
                     .allMatch(requester::mayRead)) {
                 throw Errors.GROUP_AUTHORIZATION_FAILED.exception();
             }
-            List<TableEntry> removals = Stream.concat(Stream.of(GroupSnapshot.TABLE_KEY), offsetKeys.stream())
+            List<TableEntry> removals = Stream.concat(
+                            Stream.of(GroupSnapshot.TABLE_KEY), streamIdsByKey.keySet().stream())
                     .map(key -> new TableEntry(key, null))
                     .toList();
-            offsetKeys.clear();
+            streamIdsByKey.clear();
             return updateTable(requester, removals);
         }
 
@@ -238,7 +244,7 @@ public final class GroupCoordinator {
                 return;
             }
             long newHeapBytes =
-                    GROUP_OVERHEAD_BYTES + OFFSET_KEY_BYTES * offsetKeys.size() + membership.estimateBytes();
+                    GROUP_OVERHEAD_BYTES + OFFSET_KEY_BYTES * streamIdsByKey.size() + membership.estimateBytes();
             heap.addBytes(newHeapBytes - heapBytes);
             heapBytes = newHeapBytes;
             membership.handleTick();
@@ -306,6 +312,12 @@ public final class GroupCoordinator {
                         .filter(entry -> isCoordinator(entry.key()))
                         .map(this::describeGroup)
                         .toList());
+    }
+
+    private static long decodeStreamId(TableEntry entry) {
+        return entry.value() == null || TableMessage.findTopic(entry.key()) == null
+                ? UNKNOWN_STREAM_ID
+                : TableCodec.decode(CommittedOffset.class, entry).streamId();
     }
 
     private ListedGroup describeGroup(TableEntry entry) {

@@ -103,13 +103,34 @@ public record Topic(
 
     /** Returns the numbering that can have assigned {@code offset}, or null if an earlier one has, which is no longer known. */
     public @Nullable Numbering findNumberingOf(long offset) {
-        long originIndex = Math.floorDiv(offset - ORIGIN_INTERVAL / 2, ORIGIN_INTERVAL) + 1;
+        long originIndex = findOriginIndex(offset);
         return originIndex > getLastNumbering().originOffset / ORIGIN_INTERVAL
                 ? getLastNumbering()
                 : numberings.stream()
                         .filter(numbering -> numbering.originOffset / ORIGIN_INTERVAL == originIndex)
                         .findFirst()
                         .orElse(null);
+    }
+
+    /** Returns whether {@code offset} was assigned before the last change of the partitions, and so names no position now. */
+    public boolean precedesPartitions(long offset) {
+        return offset >= 0 && findOriginIndex(offset) < numberings.get(0).originOffset / ORIGIN_INTERVAL;
+    }
+
+    /** Returns whether {@code offset} was assigned before the last restore or change of the partitions. */
+    public boolean precedesLastNumbering(long offset) {
+        return offset >= 0 && !getLastNumbering().equals(findNumberingOf(offset));
+    }
+
+    /** Returns whether a restore has given a new offset to the last record of {@code deletion}. */
+    public boolean isRenumbered(Deletion deletion) {
+        return precedesLastNumbering(deletion.startOffset)
+                && findNumberingAt(deletion.minAppendTimeMicros).originOffset / ORIGIN_INTERVAL
+                        > findOriginIndex(deletion.startOffset);
+    }
+
+    private static long findOriginIndex(long offset) {
+        return Math.floorDiv(offset - ORIGIN_INTERVAL / 2, ORIGIN_INTERVAL) + 1;
     }
 
     /** Returns the append time from which {@code numbering} has been replaced, or {@link Long#MAX_VALUE}. */
@@ -187,11 +208,15 @@ public record Topic(
 
     /** Returns the first offset of {@code partition} that has not been deleted, although it may have expired. */
     public long getStartOffset(int partition) {
+        Deletion deletion = findDeletion(partition);
+        return deletion == null ? 0 : deletion.startOffset;
+    }
+
+    public @Nullable Deletion findDeletion(int partition) {
         return deletions.stream()
                 .filter(deletion -> deletion.partition == partition)
-                .mapToLong(Deletion::startOffset)
                 .findFirst()
-                .orElse(0);
+                .orElse(null);
     }
 
     /** A start offset never moves back. */

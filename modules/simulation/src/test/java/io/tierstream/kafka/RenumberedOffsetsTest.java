@@ -1,0 +1,300 @@
+package io.tierstream.kafka;
+
+import static io.tierstream.kafka.SimulatedListeners.TOPIC;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierstream.client.StreamUpdate;
+import io.tierstream.kafka.admin.RecordDeletions;
+import io.tierstream.kafka.context.ClientKind;
+import io.tierstream.kafka.context.LeaderEpochs;
+import io.tierstream.kafka.group.CommittedOffsets;
+import io.tierstream.kafka.group.GroupCoordinator;
+import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.PrefixTopic;
+import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.TopicOptions;
+import io.tierstream.protocol.rpc.ChangeGuard;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commits, positions and deletions from another stream or numbering. The partitions have the keys below "3", below "6", and the rest. */
+class RenumberedOffsetsTest {
+    private static final String PREFIX_TOPIC = TOPIC + ".eu";
+
+    private SimulatedListeners listeners = new SimulatedListeners(1, false);
+    private int eventCount;
+
+    @Test
+    void prefixTopicHasNoCommitOrEpochOfADeletedStream() {
+        long deletedId =
+                listeners
+                        .awaitResult(listeners.admin.createStream(PREFIX_TOPIC, StreamConfig.DEFAULT, List.of()))
+                        .stream()
+                        .streamId();
+        commitOffset(PREFIX_TOPIC, 0, 600);
+        listeners.awaitResult(listeners.admin.deleteStream(PREFIX_TOPIC));
+        listeners.awaitResult(listeners.admin.updateStream(
+                TOPIC,
+                new StreamUpdate(null, null, null),
+                TopicOptions.DEFAULT.withPrefixTopics(List.of(new PrefixTopic(PREFIX_TOPIC, Bytes.ofUtf8("eu/"))))));
+
+        assertThat(fetchCommits(PREFIX_TOPIC, List.of(0))).isEqualTo(Map.of(0, -1L));
+        var request = new OffsetForLeaderEpochRequestData();
+        request.topics()
+                .add(new OffsetForLeaderTopic()
+                        .setTopic(PREFIX_TOPIC)
+                        .setPartitions(List.of(
+                                new OffsetForLeaderPartition().setLeaderEpoch(LeaderEpochs.computeEpoch(deletedId)))));
+        assertThat(listeners
+                        .awaitResult(
+                                listeners.callListener(0, context -> LeaderEpochs.findEndOffsets(context, request)))
+                        .topics()
+                        .find(PREFIX_TOPIC)
+                        .partitions()
+                        .getFirst()
+                        .endOffset())
+                .isZero();
+    }
+
+    @Test
+    void commitsOfADeletedTopicDoNotHideImpliedOffsets() {
+        commitOffset(TOPIC, 1, 0);
+        listeners.awaitResult(listeners.admin.deleteStream(TOPIC));
+        listeners.awaitResult(listeners.admin.createStream(TOPIC, StreamConfig.DEFAULT, List.of()));
+        commitOffset(TOPIC, 0, 0);
+        appendBatch(80);
+        setBoundaries("4");
+        commitOffset(TOPIC, 0, createConsumer(0).listOffset(LATEST_TIMESTAMP));
+
+        assertThat(fetchCommits(TOPIC, List.of(1)))
+                .isEqualTo(Map.of(1, createConsumer(1).listOffset(EARLIEST_TIMESTAMP)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitFromBeforeAChangeOfThePartitionsIsTheStartOfEach(boolean withDeletion) {
+        appendBatch(80);
+        commitOffset(TOPIC, 0, 20);
+        setBoundaries("2", "4", "6");
+        if (withDeletion) {
+            deleteRecords(0, createConsumer(0).listOffset(EARLIEST_TIMESTAMP) + 5);
+        }
+
+        assertThat(fetchCommits(TOPIC, List.of(0, 3)))
+                .isEqualTo(Map.of(
+                        0,
+                        createConsumer(0).listOffset(EARLIEST_TIMESTAMP),
+                        3,
+                        createConsumer(3).listOffset(EARLIEST_TIMESTAMP)));
+    }
+
+    @Test
+    void fetchAtAnOffsetFromBeforeAChangeOfThePartitionsFailsWithoutAReset() {
+        appendBatch(80);
+        setBoundaries("2", "4", "6");
+        deleteRecords(0, createConsumer(0).listOffset(EARLIEST_TIMESTAMP) + 5);
+        NavigableMap<Long, String> retained = createConsumer(0).readAll();
+        assertThat(createConsumer(0).readToEnd(20))
+                .as("at feature level 4, whose coordinators translate no commit")
+                .isEqualTo(retained);
+        setFeatureLevel(5);
+
+        for (int partition = 0; partition < 2; partition++) {
+            assertThat(createConsumer(partition).fetchRecords(20).errorCode())
+                    .isEqualTo(Errors.POLICY_VIOLATION.code());
+        }
+        assertThat(createConsumer(0).readToEnd(0)).isEqualTo(retained);
+    }
+
+    @Test
+    void removedPartitionsHaveNoCommits() {
+        commitOffset(TOPIC, 2, 0);
+        setBoundaries("5");
+
+        assertThat(fetchCommits(TOPIC, null)).containsOnlyKeys(0, 1);
+        assertThat(commitOffset(TOPIC, 2, 0)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {45, 60})
+    void deletedRecordsStayDeletedAfterRestores(int deletedCount) {
+        appendBatch(80);
+        appendBatch(80);
+        List<String> values = List.copyOf(createConsumer(0).readAll().values());
+        deleteRecords(0, deletedCount);
+        commitOffset(TOPIC, 0, deletedCount);
+
+        for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+            restoreCluster();
+            NavigableMap<Long, String> restored = createConsumer(0).readAll();
+            assertThat(restored.values()).containsExactlyElementsOf(values.subList(deletedCount, values.size()));
+            assertThat(createConsumer(0).readToEnd(deletedCount)).isEqualTo(restored);
+        }
+    }
+
+    @Test
+    void deletionThatEndsInAGapSurvivesARestore() {
+        listeners.awaitResult(listeners.admin.scaleStream(TOPIC, List.of(), List.of(Bytes.ofUtf8("3"))));
+        appendBatch(80);
+        deleteRecords(0, createConsumer(0).listOffset(LATEST_TIMESTAMP));
+        restoreCluster();
+
+        assertThat(createConsumer(0).readAll()).isEmpty();
+        assertThat(createConsumer(1).readAll()).hasSize(30);
+    }
+
+    @Test
+    void deletionAfterARestoreDoesNotUndoAnEarlierOne() {
+        appendBatch(80);
+        deleteRecords(0, 20);
+        restoreCluster();
+        deleteRecords(0, createConsumer(0).listOffset(EARLIEST_TIMESTAMP) - 10);
+
+        assertThat(createConsumer(0).readAll()).hasSize(10);
+    }
+
+    private void restoreCluster() {
+        listeners.awaitResult(listeners.admin.flushStream(TOPIC));
+        listeners = listeners.replaceCluster();
+        listeners.awaitResult(listeners.admin.restoreCluster());
+    }
+
+    /** Sends the request of a client of feature level 4, which checks neither the count nor the topic's use. */
+    private void setBoundaries(String... keys) {
+        StreamInfo stream = listeners.awaitResult(listeners.admin.getLayout(TOPIC)).stream();
+        var request = new ConfigureStream(
+                listeners.client.getLoop().getRandom().nextLong(),
+                TOPIC,
+                stream.streamId(),
+                stream.configVersion(),
+                null,
+                null,
+                null,
+                null,
+                null,
+                List.of(),
+                null,
+                TopicOptions.ofBoundaries(Stream.of(keys).map(Bytes::ofUtf8).toList()));
+        listeners.awaitResult(listeners.client.callController(request, Layout.class));
+        listeners.world.runFor(Duration.ofSeconds(3));
+    }
+
+    private void setFeatureLevel(int level) {
+        ClusterView view = listeners.loops.getFirst().getBrokers().view();
+        listeners
+                .loops
+                .getFirst()
+                .setView(new ClusterView(
+                        view.clusterId(),
+                        view.version(),
+                        view.voters(),
+                        view.members(),
+                        view.containers(),
+                        view.voterIds(),
+                        null,
+                        view.appendTimeBound(),
+                        level));
+    }
+
+    private void appendBatch(int count) {
+        List<Integer> values =
+                IntStream.range(eventCount, eventCount + count).boxed().toList();
+        eventCount += count;
+        assertThat(listeners.awaitResult(listeners.sendBatch(0, -1, -1, -1, values)))
+                .isEqualTo(Errors.NONE);
+    }
+
+    private void deleteRecords(int partition, long offset) {
+        var request = new DeleteRecordsRequestData()
+                .setTopics(List.of(new DeleteRecordsTopic()
+                        .setName(TOPIC)
+                        .setPartitions(List.of(new DeleteRecordsPartition()
+                                .setPartitionIndex(partition)
+                                .setOffset(offset)))));
+        assertThat(listeners
+                        .awaitResult(listeners.callListener(
+                                0, context -> new RecordDeletions(context).deleteRecords(request, ChangeGuard.NONE)))
+                        .topics()
+                        .find(TOPIC)
+                        .partitions()
+                        .find(partition)
+                        .errorCode())
+                .isZero();
+    }
+
+    private Errors commitOffset(String topic, int partition, long offset) {
+        var request = new OffsetCommitRequestData()
+                .setGroupId("readers")
+                .setGenerationIdOrMemberEpoch(-1)
+                .setTopics(List.of(new OffsetCommitRequestTopic()
+                        .setName(topic)
+                        .setPartitions(List.of(new OffsetCommitRequestPartition()
+                                .setPartitionIndex(partition)
+                                .setCommittedOffset(offset)))));
+        return Errors.forCode(listeners
+                .awaitResult(listeners.callListener(
+                        0,
+                        context -> new CommittedOffsets(context, new GroupCoordinator(context))
+                                .commitOffsets(request, ChangeGuard.NONE)))
+                .topics()
+                .getFirst()
+                .partitions()
+                .getFirst()
+                .errorCode());
+    }
+
+    /** Without {@code partitions}, it asks for all offsets of the group. */
+    private Map<Integer, Long> fetchCommits(String topic, @Nullable List<Integer> partitions) {
+        var request = new OffsetFetchRequestData()
+                .setGroupId("readers")
+                .setTopics(
+                        partitions == null
+                                ? null
+                                : List.of(new OffsetFetchRequestTopic()
+                                        .setName(topic)
+                                        .setPartitionIndexes(partitions)));
+        return listeners
+                .awaitResult(listeners.callListener(
+                        0,
+                        context -> new CommittedOffsets(context, new GroupCoordinator(context))
+                                .fetchOffsets(request, ClientKind.JAVA)))
+                .topics()
+                .getFirst()
+                .partitions()
+                .stream()
+                .collect(Collectors.toMap(
+                        OffsetFetchResponsePartition::partitionIndex, OffsetFetchResponsePartition::committedOffset));
+    }
+
+    private SimulatedConsumer createConsumer(int partition) {
+        return new SimulatedConsumer(listeners, 0, partition);
+    }
+}
