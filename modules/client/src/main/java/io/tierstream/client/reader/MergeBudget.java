@@ -9,21 +9,27 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * The memory of events that wait in merges for those of other segments. A merge of history needs a slice of each of its segments before it
  * can pass any event on, so merges that each held a part of that would all stall. They take turns instead, with reservations that are
- * granted in arrival order. A merge of the tail holds little, and needs none. Thread-safe.
+ * granted in arrival order. A merge of the tail holds little, and needs none. These bytes never delay the decoding of a slice, for which
+ * their merge may be waiting. Thread-safe.
  */
 public final class MergeBudget {
     private final long budgetBytes;
     private final Map<Account, Runnable> waitingAccounts = new LinkedHashMap<>();
     private final AtomicLong unreservedBytes = new AtomicLong();
+    private final AtomicLong usedBytes = new AtomicLong();
     private long reservedBytes;
 
-    /** The merges without a reservation hold about a quarter of {@code budgetBytes} more. */
+    /** The merges without a reservation hold at most half of {@code budgetBytes} more. */
     public MergeBudget(long budgetBytes) {
         this.budgetBytes = budgetBytes;
     }
 
     public long getBudgetBytes() {
         return budgetBytes;
+    }
+
+    long getUsedBytes() {
+        return usedBytes.get();
     }
 
     private synchronized void grantReservations() {
@@ -47,6 +53,9 @@ public final class MergeBudget {
         private final Executor loop;
         private long requestedBytes;
         private volatile long grantedBytes;
+        private long heldBytes;
+
+        /** The part of {@code heldBytes} that has no reservation. */
         private long countedBytes;
 
         public Account(Executor loop) {
@@ -57,14 +66,25 @@ public final class MergeBudget {
             return grantedBytes;
         }
 
-        /** Records that the merge holds {@code byteCount}, and returns whether it may. */
-        public boolean updateUsage(long byteCount) {
+        public boolean mayHold(long byteCount) {
+            if (grantedBytes > 0) {
+                return byteCount <= grantedBytes;
+            }
+            long totalBytes = unreservedBytes.get() - countedBytes + byteCount;
+            return byteCount
+                    <= (totalBytes > budgetBytes / 2
+                            ? 0
+                            : totalBytes > budgetBytes / 4 ? budgetBytes / 512 : budgetBytes / 16);
+        }
+
+        public void recordUsage(long byteCount) {
             long newCountedBytes = grantedBytes > 0 ? 0 : byteCount;
-            long totalBytes = unreservedBytes.addAndGet(newCountedBytes - countedBytes);
-            countedBytes = newCountedBytes;
-            return grantedBytes > 0
-                    ? byteCount <= grantedBytes
-                    : byteCount <= (totalBytes > budgetBytes / 4 ? budgetBytes / 512 : budgetBytes / 16);
+            if (byteCount != heldBytes || newCountedBytes != countedBytes) {
+                usedBytes.addAndGet(byteCount - heldBytes);
+                unreservedBytes.addAndGet(newCountedBytes - countedBytes);
+                heldBytes = byteCount;
+                countedBytes = newCountedBytes;
+            }
         }
 
         /** Raises the reservation to {@code byteCount}, unless that would wait or overtake another merge. */
@@ -97,8 +117,7 @@ public final class MergeBudget {
 
         /** Ends the reservation, or the wait for it. */
         public void release() {
-            unreservedBytes.addAndGet(-countedBytes);
-            countedBytes = 0;
+            recordUsage(0);
             synchronized (MergeBudget.this) {
                 waitingAccounts.remove(this);
                 reservedBytes -= grantedBytes;

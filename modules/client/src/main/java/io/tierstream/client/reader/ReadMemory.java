@@ -32,7 +32,8 @@ public final class ReadMemory {
         this.decodedBudget = new SharedBudget(targetBytes);
         this.totalWindowBytes = targetBytes / 4; // Credit that was granted to fewer readers cannot be taken back.
         this.limitBytes = 2 * targetBytes;
-        this.mergeBudget = new MergeBudget(targetBytes / 3 * 2); // The slices that merges wait for need the rest.
+        this.mergeBudget =
+                new MergeBudget(targetBytes / 3 * 2); // With the unreserved half, merges hold up to the target.
     }
 
     public Share openShare(Executor loop, Executor workers) {
@@ -48,7 +49,7 @@ public final class ReadMemory {
     }
 
     public boolean isOverLimit() {
-        return decodedBudget.getUsedBytes() > limitBytes;
+        return decodedBudget.getUsedBytes() + mergeBudget.getUsedBytes() > limitBytes;
     }
 
     public int countWaitingSlices() {

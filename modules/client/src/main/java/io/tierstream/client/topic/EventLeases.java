@@ -3,11 +3,10 @@ package io.tierstream.client.topic;
 import io.tierstream.client.reader.EventBatch;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.LongConsumer;
 
 /**
- * The memory of the events that one partition has received and not passed on. Events own their arrays, so the leases are released in the
- * order of their arrival, whichever events have left. Confined to its event loop.
+ * The credit of the events that one partition has received and not passed on. It is returned in the order of arrival, whichever events have
+ * left, so it limits reading ahead and is no account of memory. Confined to its event loop.
  */
 public final class EventLeases {
     private final Deque<Lease> leases = new ArrayDeque<>();
@@ -15,19 +14,14 @@ public final class EventLeases {
 
     /** A batch whose events have gone to several partitions. Its reader gets the credit back when all of them have returned it. */
     public static final class SharedBatch {
-        private final EventBatch batch;
-        private final LongConsumer memoryListener;
-        private int creditCount;
+        private final Runnable releaseAction;
         private int leaseCount;
 
-        public SharedBatch(EventBatch batch, LongConsumer memoryListener) {
-            this.batch = batch;
-            this.memoryListener = memoryListener;
-            memoryListener.accept(batch.byteCount());
+        public SharedBatch(EventBatch batch) {
+            this.releaseAction = batch.releaseAction();
         }
 
         public Lease createLease(int eventCount) {
-            creditCount++;
             leaseCount++;
             return new Lease(this, eventCount);
         }
@@ -37,25 +31,19 @@ public final class EventLeases {
     public static final class Lease {
         private final SharedBatch shared;
         private int eventCount;
-        private boolean creditReturned;
+        private boolean released;
 
         private Lease(SharedBatch shared, int eventCount) {
             this.shared = shared;
             this.eventCount = eventCount;
         }
 
+        /** Only the first call has an effect. */
         public void release() {
-            if (--shared.leaseCount == 0) {
-                shared.memoryListener.accept(-shared.batch.byteCount());
-            }
-            returnCredit();
-        }
-
-        private void returnCredit() {
-            if (!creditReturned) {
-                creditReturned = true;
-                if (--shared.creditCount == 0) {
-                    shared.batch.releaseAction().run();
+            if (!released) {
+                released = true;
+                if (--shared.leaseCount == 0) {
+                    shared.releaseAction.run();
                 }
             }
         }
@@ -88,11 +76,11 @@ public final class EventLeases {
     }
 
     boolean holdsCredit() {
-        return !leases.isEmpty() && !leases.getLast().creditReturned;
+        return !leases.isEmpty() && !leases.getLast().released;
     }
 
     /** Lets the readers continue, although the events stay in memory. */
     void returnCredit() {
-        leases.forEach(Lease::returnCredit);
+        leases.forEach(Lease::release);
     }
 }

@@ -45,7 +45,7 @@ final class MergeTurn {
     long computeLimitBytes(long byteCount, LongSupplier estimator) {
         usedBytes = byteCount;
         peakBytes = Math.max(peakBytes, byteCount);
-        if (!waiting && !account.updateUsage(byteCount) && account.getGrantedBytes() < budgetBytes) {
+        if (!waiting && !account.mayHold(byteCount) && account.getGrantedBytes() < budgetBytes) {
             demandBytes =
                     Math.min(Math.max(Math.max(demandBytes, byteCount * 3 / 2), estimator.getAsLong()), budgetBytes);
             if (!account.tryReserve(demandBytes)) {
@@ -55,6 +55,11 @@ final class MergeTurn {
             }
         }
         return waiting ? 0 : budgetBytes;
+    }
+
+    /** Records what the merge holds after it has applied its limit. */
+    void recordUsage(long byteCount) {
+        account.recordUsage(byteCount);
     }
 
     /** Returns how much the merge may read ahead, beyond the slices that it needs. */

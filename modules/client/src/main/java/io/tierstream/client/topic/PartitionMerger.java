@@ -1,12 +1,12 @@
 package io.tierstream.client.topic;
 
+import static io.tierstream.client.reader.EventBatch.estimateBytes;
 import static java.util.Objects.requireNonNull;
 
 import io.tierstream.client.Event;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.reader.SegmentReader;
-import io.tierstream.protocol.event.Header;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
@@ -44,9 +44,6 @@ public final class PartitionMerger implements SegmentFeed.Sink {
 
     /** About what one fetch takes from a partition. */
     private static final long FETCH_BYTES = 1 << 20;
-
-    private static final int EVENT_OVERHEAD_BYTES = 96;
-    private static final int HEADER_OVERHEAD_BYTES = 64;
 
     private final RangePartition partition;
     private final TopicClient client;
@@ -96,6 +93,9 @@ public final class PartitionMerger implements SegmentFeed.Sink {
         boolean activated;
         boolean paused;
 
+        /** While it is paused, the size of the discarded event at {@code receivedOffset}, or 0. */
+        long discardedEventBytes;
+
         /** Not null once all events have been received. */
         @Nullable
         List<SegmentInfo> successors;
@@ -104,6 +104,10 @@ public final class PartitionMerger implements SegmentFeed.Sink {
             this.segment = segment;
             this.hasOtherKeys = hasOtherKeys;
             this.receivedOffset = offset;
+        }
+
+        boolean hasWaitingEvent() {
+            return !events.isEmpty() || discardedEventBytes > 0;
         }
 
         long computeKeyMicros() {
@@ -323,8 +327,9 @@ public final class PartitionMerger implements SegmentFeed.Sink {
     }
 
     /**
-     * Over its limit, it pauses the segments that exceed an equal share of it, and discards their excess, which is read again later. Returns
-     * the number of discarded events.
+     * Over its limit, it pauses the segments that exceed an equal share of it, and discards their excess, which is read again later. The
+     * append time of a discarded event still orders its segment, so one that exceeds the share waits until it is first. Returns the number
+     * of discarded events.
      */
     private int limitMemory() {
         long limitBytes = turn.computeLimitBytes(
@@ -342,23 +347,28 @@ public final class PartitionMerger implements SegmentFeed.Sink {
                 feed.stopSegment(this, source.segment.segmentId());
                 source.paused = true;
                 source.successors = null;
-                discardedCount += discardEvents(source, shareBytes, limitBytes == 0 ? 0 : 1);
-            } else if (source.paused && source.byteCount <= shareBytes / 8) {
+                discardedCount += discardEvents(source, shareBytes);
+            } else if (source.paused
+                    && source.byteCount <= shareBytes / 8
+                    && (source.discardedEventBytes <= shareBytes || source.equals(sourcesByKey.element()))) {
                 source.paused = false;
+                source.discardedEventBytes = 0;
                 feed.startSegment(this, source.segment, source.receivedOffset);
             }
         }
+        turn.recordUsage(waitingBytes);
         return discardedCount;
     }
 
-    private int discardEvents(Source source, long keptBytes, int minKeptCount) {
+    private int discardEvents(Source source, long keptBytes) {
         int discardedCount = 0;
-        for (; source.byteCount > keptBytes && source.events.size() > minKeptCount; discardedCount++) {
+        for (; source.byteCount > keptBytes; discardedCount++) {
             Event event = source.events.removeLast();
             long eventBytes = estimateBytes(event);
             source.byteCount -= eventBytes;
             waitingBytes -= eventBytes;
             source.receivedOffset--;
+            source.discardedEventBytes = eventBytes;
             source.boundMicros = event.appendTimeMicros();
         }
         return discardedCount;
@@ -367,9 +377,8 @@ public final class PartitionMerger implements SegmentFeed.Sink {
     /** Asks for the watermarks of the segments that are behind the received events. */
     private void requestWatermarks() {
         long neededMicros = endMicros == Long.MAX_VALUE ? maxReceivedMicros + 1 : endMicros;
-        long waitingCount = sourcesById.values().stream()
-                .filter(source -> !source.events.isEmpty())
-                .count();
+        long waitingCount =
+                sourcesById.values().stream().filter(Source::hasWaitingEvent).count();
         for (Source source : sourcesById.values()) {
             if (source.successors != null || source.paused) {
                 continue;
@@ -487,19 +496,6 @@ public final class PartitionMerger implements SegmentFeed.Sink {
                             partition.getStreamIndex(),
                             new RankCut(numbering, nextOffset, positions));
         }
-    }
-
-    private static long estimateBytes(Event event) {
-        long byteCount = EVENT_OVERHEAD_BYTES + getLength(event.key()) + getLength(event.value());
-        for (int index = 0; index < event.headers().size(); index++) {
-            Header header = event.headers().get(index);
-            byteCount += HEADER_OVERHEAD_BYTES + header.name().length() + getLength(header.value());
-        }
-        return byteCount;
-    }
-
-    private static long getLength(byte @Nullable [] bytes) {
-        return bytes == null ? 0 : bytes.length;
     }
 
     private static TierstreamException createOrderError(Source source, Event event) {

@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +30,12 @@ public final class SegmentFeed {
 
     private final ClusterClient cluster;
     private final IntFunction<Executor> workerFactory;
-    private final LongConsumer memoryListener;
 
     private final List<Channel> channels = new ArrayList<>();
 
     /** The reader of one partition. After the end or a failure of a segment, it hears nothing more of it. */
     public interface Sink {
-        /** {@code events} are not empty, and can be of several segments. They count as memory until {@code lease} is released. */
+        /** {@code events} are not empty, and can be of several segments. They hold their reader's credit until {@code lease} is released. */
         void onEvents(List<Event> events, EventLeases.Lease lease);
 
         void onSegmentEnd(SegmentInfo segment, List<SegmentInfo> successors);
@@ -55,12 +53,10 @@ public final class SegmentFeed {
      * Creates a feed without segments.
      *
      * @param workerFactory returns the workers of the reader with an index
-     * @param memoryListener receives each change of the bytes that the sinks hold
      */
-    public SegmentFeed(ClusterClient cluster, IntFunction<Executor> workerFactory, LongConsumer memoryListener) {
+    public SegmentFeed(ClusterClient cluster, IntFunction<Executor> workerFactory) {
         this.cluster = cluster;
         this.workerFactory = workerFactory;
-        this.memoryListener = memoryListener;
     }
 
     public void startSegment(Sink sink, SegmentInfo segment, long offset) {
@@ -148,7 +144,7 @@ public final class SegmentFeed {
                     selected.add(event);
                 }
             }
-            var shared = new EventLeases.SharedBatch(batch, memoryListener);
+            var shared = new EventLeases.SharedBatch(batch);
             EventLeases.Lease own = shared.createLease(0);
             eventsBySink.forEach((sink, events) -> sink.onEvents(events, shared.createLease(events.size())));
             own.release();

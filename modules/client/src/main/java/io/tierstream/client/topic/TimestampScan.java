@@ -82,7 +82,7 @@ public final class TimestampScan implements PartitionListener {
             return;
         }
         TopicClient client = partition.getClient();
-        var feed = new SegmentFeed(client.getCluster(), index -> client.createWorkers(), byteCount -> {});
+        var feed = new SegmentFeed(client.getCluster(), index -> client.createWorkers());
         var merger = new PartitionMerger(partition, cut, cut.offset(), feed, this);
         result.whenComplete((found, error) -> {
             merger.close();

@@ -43,6 +43,9 @@ public final class FetchSession implements CursorOwner {
     /** How long a consumer may hold memory for which other readers wait. */
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A consumer that takes less within {@link #STALL_TIMEOUT_NANOS} is slow. */
+    private static final long MIN_PROGRESS_BYTES = 256 << 10;
+
     private final KafkaLoop loop;
     private final EventLoop eventLoop;
     private final ReadMemory.Share memory;
@@ -51,8 +54,10 @@ public final class FetchSession implements CursorOwner {
     private boolean checkQueued;
     private long responseNanos;
 
-    /** When the consumer last finished a batch of events, or received one while it had none. */
+    /** When the consumer last completed {@link #MIN_PROGRESS_BYTES}, or received events while it had none. */
     private long progressNanos;
+
+    private long bytesSinceProgress;
 
     private record Item(TopicPartition partition, FetchPartition request, PartitionCursor cursor) {}
 
@@ -145,8 +150,10 @@ public final class FetchSession implements CursorOwner {
     }
 
     private void countQueuedBytes(long byteCount) {
-        if (byteCount < 0 || memory.getQueuedBytes() == 0) {
+        bytesSinceProgress += Math.max(-byteCount, 0);
+        if (bytesSinceProgress >= MIN_PROGRESS_BYTES || memory.getQueuedBytes() == 0) {
             progressNanos = eventLoop.getNanos();
+            bytesSinceProgress = 0;
         }
         memory.addQueuedBytes(byteCount);
         if (byteCount > 0) {

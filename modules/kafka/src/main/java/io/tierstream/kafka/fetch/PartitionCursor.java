@@ -1,6 +1,7 @@
 package io.tierstream.kafka.fetch;
 
 import io.tierstream.client.Event;
+import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.topic.EventLeases;
 import io.tierstream.kafka.context.ClientKind;
 import io.tierstream.kafka.context.LeaderEpochs;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.ControlRecordType;
@@ -28,9 +30,13 @@ final class PartitionCursor {
 
     final EventLeases leases = new EventLeases();
     private final Deque<FetchedBatch.Entry> buffer = new ArrayDeque<>();
+    private final LongConsumer memoryListener;
     private long nextOffset;
     private long receivedOffset;
     private long bufferedBytes;
+
+    /** The change of the buffered events' memory that {@code memoryListener} has not received. */
+    private long unreportedBytes;
 
     /** The consumer's {@link LeaderEpochs epoch}, which is checked when the position is located, and which its batches carry. */
     int leaderEpoch = LeaderEpochs.NONE;
@@ -55,7 +61,9 @@ final class PartitionCursor {
     @Nullable
     ApiError error;
 
-    PartitionCursor(long offset) {
+    /** {@code memoryListener} receives the changes of the buffered events' memory. */
+    PartitionCursor(long offset, LongConsumer memoryListener) {
+        this.memoryListener = memoryListener;
         this.nextOffset = offset;
         this.receivedOffset = offset;
     }
@@ -101,11 +109,21 @@ final class PartitionCursor {
         highWatermark = Math.max(highWatermark, receivedOffset);
     }
 
+    /** {@link #reportMemory} follows each series of events. */
     void addEvent(long offset, Event event) {
         var entry = new FetchedBatch.Entry(offset, event);
         buffer.add(entry);
         bufferedBytes += entry.estimateBytes();
+        unreportedBytes += EventBatch.estimateBytes(event);
         skipTo(offset + 1);
+    }
+
+    void reportMemory() {
+        long byteCount = unreportedBytes;
+        if (byteCount != 0) {
+            unreportedBytes = 0;
+            memoryListener.accept(byteCount);
+        }
     }
 
     void closeReader() {
@@ -132,11 +150,13 @@ final class PartitionCursor {
             }
             entries.add(buffer.remove());
             bufferedBytes -= first.estimateBytes();
+            unreportedBytes -= EventBatch.estimateBytes(first.event());
         }
         if (entries.isEmpty()) {
             return MemoryRecords.EMPTY;
         }
         nextOffset = entries.getLast().offset() + 1;
+        reportMemory();
         leases.releaseEvents(entries.size());
         return new FetchedBatch(leaderEpoch, entries);
     }
@@ -185,7 +205,9 @@ final class PartitionCursor {
 
     /** Forgets the buffered events, so that {@link #takeRecords} does not take their offsets for skipped ones. */
     void discardEvents() {
+        buffer.forEach(entry -> unreportedBytes -= EventBatch.estimateBytes(entry.event()));
         buffer.clear();
+        reportMemory();
         leases.releaseAll();
         bufferedBytes = 0;
         receivedOffset = nextOffset;

@@ -45,6 +45,7 @@ final class PartitionReader {
     private final TokenContext context;
     private final EventLoop loop;
     private final SegmentFeed feed;
+    private final LongConsumer memoryListener;
     private final Runnable changeListener;
     private final Map<TopicPartition, PartitionCursor> cursors = new HashMap<>();
 
@@ -64,8 +65,8 @@ final class PartitionReader {
         this.loop = context.getCluster().getLoop();
         this.feed = new SegmentFeed(
                 context.getTopicCluster(),
-                index -> index == 0 ? decoders : context.getLoop().openReadShare(),
-                memoryListener);
+                index -> index == 0 ? decoders : context.getLoop().openReadShare());
+        this.memoryListener = memoryListener;
         this.changeListener = changeListener;
     }
 
@@ -74,7 +75,7 @@ final class PartitionReader {
         PartitionCursor cursor = cursors.get(partition);
         if (cursor == null || cursor.getNextOffset() != offset || cursor.leaderEpoch != leaderEpoch) {
             dropCursor(partition);
-            cursor = new PartitionCursor(offset);
+            cursor = new PartitionCursor(offset, memoryListener);
             cursor.leaderEpoch = leaderEpoch;
             cursor.startOffsetNanos = loop.getNanos();
             context.getLoop().getHeap().cursors().addBytes(CURSOR_BYTES);
@@ -218,6 +219,7 @@ final class PartitionReader {
 
         @Override
         public void onProgress(long nextOffset) {
+            cursor.reportMemory();
             if (expired) {
                 failCursor(cursor, Errors.OFFSET_OUT_OF_RANGE.exception("the record has expired"));
             } else {

@@ -50,7 +50,7 @@ final class RecordScan implements PartitionListener {
 
     private CompletableFuture<Void> runScan(TokenContext context, PartitionLog.Location location, long timeoutNanos) {
         EventLoop loop = context.getCluster().getLoop();
-        var feed = new SegmentFeed(context.getCluster(), _ -> context.getLoop().openReadShare(), _ -> {});
+        var feed = new SegmentFeed(context.getCluster(), _ -> context.getLoop().openReadShare());
         PartitionLog.Reader reader = location.readerFactory().apply(feed, this);
         Timer timer = loop.schedule(
                 timeoutNanos,

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionCursorTest {
-    private final PartitionCursor cursor = new PartitionCursor(5);
+    private final PartitionCursor cursor = new PartitionCursor(5, _ -> {});
 
     @Test
     void doesNotMoveTheConsumerPastDiscardedEvents() {

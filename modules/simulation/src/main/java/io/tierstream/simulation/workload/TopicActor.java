@@ -61,7 +61,7 @@ final class TopicActor implements Actor {
         openReadersPeriodically(new Clients(
                 client,
                 new TopicClient(client.cluster(), partitions, () -> workers, new MergeBudget(mergeBudgetBytes)),
-                new SegmentFeed(client.cluster(), _ -> workers, _ -> {})));
+                new SegmentFeed(client.cluster(), _ -> workers)));
     }
 
     /** With wrong clocks, an event can have an append time that the other stores reach only days later. */
