@@ -9,6 +9,7 @@ import io.tierstream.client.StreamUpdate;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.TopicOptions;
+import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.testkit.Latency;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,6 +18,8 @@ import java.util.List;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches for offsets in the partition of an ordered stream that has the keys below "3". */
 class RangeSearchTest {
@@ -94,6 +97,33 @@ class RangeSearchTest {
             consumer.fetchRecords(3);
         }
         assertThat(consumer.fetchRecords(3).logStartOffset()).isEqualTo(3);
+    }
+
+    /** Without tiered events of their own, the new segments do not show when their parents' events end. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50})
+    void continuesAtAnUntieredOffsetWithoutTheBucket(int tieredCountAfterSplit) {
+        appender.appendEvents("0", 50, 0);
+        appender.splitStream(List.of("1"));
+        appender.appendEvents("0", tieredCountAfterSplit, 0);
+        appender.appendEvents("1", tieredCountAfterSplit, 0);
+        appender.flushStream();
+        listeners.cluster.getNodes().forEach(SimulatedNode::restart); // Empties the caches.
+        listeners.world.runFor(Duration.ofSeconds(30));
+        listeners.cluster.getObjectStore().setOutage(true);
+        int tieredCount = appender.values.size();
+        for (int index = 0; index < 6; index++) {
+            appender.appendEvents(String.valueOf(index % 2), 1000, 0);
+            listeners.world.runFor(Duration.ofSeconds(20));
+        }
+
+        for (int index = 0; index < SimulatedListeners.LISTENER_COUNT; index++) {
+            int offset = tieredCount + index * 2500;
+            assertThat(List.copyOf(new SimulatedConsumer(listeners, index, 0)
+                            .readToEnd(offset)
+                            .values()))
+                    .isEqualTo(appender.values.subList(offset, appender.values.size()));
+        }
     }
 
     private long retryListOffset(long timestamp, int maxRetryCount) {

@@ -2,9 +2,12 @@ package io.tierstream.client.topic;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.client.topic.TimeRank.Member;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.SegmentMessage.GetJournalSegments;
+import io.tierstream.protocol.message.SegmentMessage.JournalSegments;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
@@ -12,6 +15,7 @@ import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.model.Topic.Numbering;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +42,7 @@ public final class RangePartition {
 
     private final LineageCounter counter;
     private Topic topic;
+    private @Nullable CompletableFuture<Layout> startLayout;
     private @Nullable CompletableFuture<Layout> start;
     private @Nullable CompletableFuture<TimeRank> tails;
     private @Nullable CompletableFuture<TimeRank> endRank;
@@ -175,8 +180,7 @@ public final class RangePartition {
     /** Returns the segments from which every retained event is reached. Afterwards {@link #topic} has no expired numbering. */
     CompletableFuture<Layout> fetchStart() {
         if (start == null) {
-            start = client.getCluster()
-                    .fetchLayout(getStream(), true)
+            start = fetchStartLayout()
                     .thenCompose(first -> topic.numberings().size() == 1
                             ? completedFuture(first)
                             : counter.findLatestOrigin(first.segments()).thenApply(originOffset -> {
@@ -185,6 +189,14 @@ public final class RangePartition {
                             }));
         }
         return start;
+    }
+
+    /** Like {@link #fetchStart} for the last numbering, without the tails of the first segments, which can need the object store. */
+    private CompletableFuture<Layout> fetchStartLayout() {
+        if (startLayout == null) {
+            startLayout = client.getCluster().fetchLayout(getStream(), true);
+        }
+        return startLayout;
     }
 
     /** Returns the partition's active segments with their tails. */
@@ -218,7 +230,86 @@ public final class RangePartition {
         return rank.members().stream().map(member -> member.link().segment()).toList();
     }
 
+    /** It needs the object store only if events from {@code offset} on are tiered. */
     private CompletableFuture<Optional<RankCut>> searchOffset(long offset) {
+        if (!topic.getLastNumbering().equals(topic.findNumberingOf(offset))) {
+            return searchHistory(offset);
+        }
+        return fetchStartLayout()
+                .thenCombine(
+                        findEndRank(),
+                        (first, end) -> offset > end.getMaxOffset()
+                                ? completedFuture(Optional.<RankCut>empty())
+                                : searchJournal(first, offset, end)
+                                        .thenCompose(found ->
+                                                found.isPresent() ? completedFuture(found) : searchHistory(offset)))
+                .thenCompose(search -> search);
+    }
+
+    /**
+     * Searches the untiered events of the active segments. If one of those has no tiered event, its ancestors can have untiered ones, so
+     * it then searches all events after the stream's last tiered one. Returns nothing if {@code offset} precedes them.
+     */
+    private CompletableFuture<Optional<RankCut>> searchJournal(Layout first, long offset, TimeRank end) {
+        long minMicros = Math.max(end.numbering().fromMicros(), first.expiryTimeMicros());
+        SegmentTail latestTail = end.members().stream()
+                .map(member -> member.link().tail())
+                .max(Comparator.comparingLong(RangePartition::getLastUnsearchedMicros))
+                .orElseThrow();
+        long activeMicros = Math.max(getLastUnsearchedMicros(latestTail) + 1, minMicros);
+        return searchAfter(activeMicros, offset, end).thenCompose(found -> {
+            if (found.isPresent()
+                    || activeMicros == minMicros
+                    || latestTail.usage().tieredEventCount() > 0) {
+                return completedFuture(found);
+            }
+            return findLastTieredTime()
+                    .thenCompose(tieredMicros -> tieredMicros + 1 < activeMicros
+                            ? searchAfter(Math.max(tieredMicros + 1, minMicros), offset, end)
+                            : completedFuture(found));
+        });
+    }
+
+    /** Returns an append time after which the segment has no tiered event, and its ancestors have no event. */
+    private static long getLastUnsearchedMicros(SegmentTail tail) {
+        if (tail.usage().tieredEventCount() > 0) {
+            return tail.usage().lastTieredTimeMicros();
+        }
+        return tail.endOffset() == 0
+                ? tail.lastAppendTimeMicros()
+                : tail.usage().firstAppendTimeMicros();
+    }
+
+    private CompletableFuture<Long> findLastTieredTime() {
+        var request = new GetJournalSegments(getStream().streamId(), Long.MAX_VALUE);
+        return Futures.collectResults(latest.containerIds().stream()
+                        .map(containerId ->
+                                client.getCluster().callContainer(containerId, request, JournalSegments.class))
+                        .toList())
+                .thenApply(answers -> answers.stream()
+                        .mapToLong(JournalSegments::lastTieredMicros)
+                        .max()
+                        .orElseThrow());
+    }
+
+    /** Returns a position from {@code fromMicros} on and shortly before {@code offset}, or nothing if that offset is earlier. */
+    private CompletableFuture<Optional<RankCut>> searchAfter(long fromMicros, long offset, TimeRank high) {
+        return (offset >= high.getMaxOffset() || fromMicros >= high.timeMicros()
+                        ? completedFuture(high)
+                        : findRank(high.numbering(), fromMicros, null))
+                .thenCompose(low -> offset < low.getMinOffset()
+                        ? completedFuture(Optional.empty())
+                        : narrowRank(offset, low, high, true)
+                                .thenCompose(rank -> readCutBefore(offset, rank))
+                                .thenApply(cut -> Optional.of(cut).filter(found -> found.offset() <= offset)));
+    }
+
+    private CompletableFuture<RankCut> readCutBefore(long offset, TimeRank rank) {
+        RankCut direct = offset < rank.getMaxOffset() ? null : findInOnlySegment(rank, offset);
+        return direct == null ? readCut(rank) : completedFuture(direct);
+    }
+
+    private CompletableFuture<Optional<RankCut>> searchHistory(long offset) {
         return fetchStart().thenCompose(first -> {
             Numbering numbering = topic.findNumberingOf(offset);
             if (numbering == null) {
@@ -226,10 +317,7 @@ public final class RangePartition {
             }
             long endMicros = topic.getEndMicros(numbering);
             if (endMicros == Long.MAX_VALUE) {
-                return findEndRank()
-                        .thenCompose(end -> offset > end.getMaxOffset()
-                                ? completedFuture(Optional.empty())
-                                : searchFromStart(first, offset, end));
+                return findEndRank().thenCompose(end -> searchFromStart(first, numbering, offset, end));
             }
             if (endMicros == numbering.fromMicros()) {
                 return findRetainedTime(endMicros).thenApply(Optional::of);
@@ -238,22 +326,17 @@ public final class RangePartition {
                     .thenCompose(end -> readCut(end)
                             .thenCompose(cut -> offset >= cut.offset()
                                     ? findRetainedTime(endMicros).thenApply(Optional::of)
-                                    : searchFromStart(first, offset, end)));
+                                    : searchFromStart(first, numbering, offset, end)));
         });
     }
 
-    private CompletableFuture<Optional<RankCut>> searchFromStart(Layout first, long offset, TimeRank high) {
-        long fromMicros = Math.max(high.numbering().fromMicros(), first.expiryTimeMicros());
-        return (offset >= high.getMaxOffset() || fromMicros >= high.timeMicros()
-                        ? completedFuture(high)
-                        : findRank(high.numbering(), fromMicros, null)
-                                .thenCompose(low -> narrowRank(offset, low, high, true)))
-                .thenCompose(low -> {
-                    RankCut direct = offset < low.getMaxOffset() ? null : findInOnlySegment(low, offset);
-                    return direct == null ? readCut(low) : completedFuture(direct);
-                })
-                .thenApply(cut -> Optional.of(cut)
-                        .filter(found -> found.offset() <= offset || getStream().findOwnPrefixTopic() != null));
+    private CompletableFuture<Optional<RankCut>> searchFromStart(
+            Layout first, Numbering numbering, long offset, TimeRank high) {
+        long fromMicros = Math.max(numbering.fromMicros(), first.expiryTimeMicros());
+        return searchAfter(fromMicros, offset, high)
+                .thenCompose(found -> found.isEmpty() && getStream().findOwnPrefixTopic() != null
+                        ? findRetainedTime(fromMicros).thenApply(Optional::of)
+                        : completedFuture(found));
     }
 
     /** Searches over time for a rank shortly before {@code offset}. Interpolation and bisection alternate, since loads are uneven. */
@@ -303,18 +386,23 @@ public final class RangePartition {
     /** Returns segments from which the events from {@code timeMicros} on are reached. */
     private CompletableFuture<List<SegmentInfo>> findSegments(Numbering numbering, long timeMicros) {
         return findTails()
-                .thenCompose(end -> fetchStart().thenCompose(first -> {
-                    CompletableFuture<List<SegmentInfo>> candidates = end.members().stream()
-                                    .allMatch(member ->
-                                            hasStartedBefore(member.link().tail(), timeMicros))
-                            ? completedFuture(getSegments(end))
-                            : StreamStarts.seekTime(
-                                            client.getCluster(), first, timeMicros == 1 ? Long.MIN_VALUE : timeMicros)
-                                    .thenApply(Layout::segments);
-                    return candidates.thenCompose(segments -> counter.findLatestOrigin(segments)
-                            .thenApply(originOffset ->
-                                    originOffset > numbering.originOffset() ? first.segments() : segments));
-                }));
+                .thenCompose(end -> (topic.getEndMicros(numbering) == Long.MAX_VALUE
+                                ? fetchStartLayout()
+                                : fetchStart())
+                        .thenCompose(first -> {
+                            CompletableFuture<List<SegmentInfo>> candidates = end.members().stream()
+                                            .allMatch(member -> hasStartedBefore(
+                                                    member.link().tail(), timeMicros))
+                                    ? completedFuture(getSegments(end))
+                                    : StreamStarts.seekTime(
+                                                    client.getCluster(),
+                                                    first,
+                                                    timeMicros == 1 ? Long.MIN_VALUE : timeMicros)
+                                            .thenApply(Layout::segments);
+                            return candidates.thenCompose(segments -> counter.findLatestOrigin(segments)
+                                    .thenApply(originOffset ->
+                                            originOffset > numbering.originOffset() ? first.segments() : segments));
+                        }));
     }
 
     /** Returns true only if all events of the segment's ancestors precede {@code timeMicros}. */
