@@ -2,10 +2,8 @@ package io.tierstream.cli;
 
 import io.tierstream.cli.output.StandardOutput;
 import io.tierstream.cli.read.CommandOutput;
-import io.tierstream.cli.read.ConfirmedOutput;
 import io.tierstream.cli.read.CutPrinter;
 import io.tierstream.cli.read.GroupPrinter;
-import io.tierstream.cli.read.PipeOutput;
 import io.tierstream.cli.read.PollPrinter;
 import io.tierstream.cli.read.StopSignal;
 import io.tierstream.client.Event;
@@ -22,6 +20,7 @@ import io.tierstream.text.TimeArgument;
 import io.tierstream.text.TimeParser;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -150,6 +149,13 @@ final class ReadCommand implements Callable<Integer> {
     @Nullable
     String command;
 
+    @Option(
+            names = "--commit-on-write",
+            description =
+                    "With --group or --save-cut, let the position pass a line once a pipe or socket has accepted it."
+                            + " If the program that reads them fails, its unhandled lines are skipped.")
+    boolean commitOnWrite;
+
     @Mixin
     ConnectionOptions connection;
 
@@ -167,14 +173,13 @@ final class ReadCommand implements Callable<Integer> {
         if (untiered && (groupName != null || savedCutFile != null)) {
             throw Converters.createUsageError("--untiered excludes --group and --save-cut");
         }
-        if (command != null && groupName == null && savedCutFile == null) {
-            throw Converters.createUsageError("--exec needs --group or --save-cut");
-        }
-        // A member replaces a relative bound with its group's, and checks the order itself.
-        if (groupName == null || !(eventFromTime instanceof TimeArgument.Relative)) {
+        checkConfirmation();
+        GroupStart start = resolveStart();
+        // A group or a cut replaces a relative bound with its own, and the client then checks the order.
+        if (!(eventFromTime instanceof TimeArgument.Relative
+                && (groupName != null || start instanceof GroupStart.Cut))) {
             Converters.checkTimeOrder("--event-from", eventFromTime, "--event-to", eventToTime, connection);
         }
-        GroupStart start = resolveStart();
         var output = new StandardOutput();
         connection.progressCounter = output::getWriteCount;
         try {
@@ -192,6 +197,23 @@ final class ReadCommand implements Callable<Integer> {
             output.checkWrites();
         }
         return ExitCode.OK;
+    }
+
+    /** The writer of a pipe cannot tell a program that has handled its lines from one that has read them and will fail. */
+    private void checkConfirmation() throws IOException {
+        boolean savesPosition = groupName != null || savedCutFile != null;
+        if (command != null && commitOnWrite) {
+            throw Converters.createUsageError("--exec and --commit-on-write exclude each other");
+        } else if (command != null || commitOnWrite) {
+            if (!savesPosition) {
+                throw Converters.createUsageError(
+                        (commitOnWrite ? "--commit-on-write" : "--exec") + " needs --group or --save-cut");
+            }
+        } else if (savesPosition && StandardOutput.isPipeOrSocket()) {
+            throw Converters.createUsageError(
+                    "standard output is a pipe or socket, which cannot confirm that its lines were handled; pass --exec COMMAND,"
+                            + " or --commit-on-write to accept that a failing program skips lines");
+        }
     }
 
     private void checkLatestOptions() {
@@ -216,7 +238,8 @@ final class ReadCommand implements Callable<Integer> {
         if (cutFile != null && startPosition != null) {
             throw Converters.createUsageError("--from and --cut exclude each other");
         }
-        GroupStart start = cutFile != null
+        boolean isFirstRun = cutFile != null && cutFile.equals(savedCutFile) && Files.notExists(cutFile);
+        GroupStart start = cutFile != null && !isFirstRun
                 ? CutFile.readCut(cutFile)
                 : Converters.convertStart("--from", Objects.requireNonNullElse(startPosition, "start"), connection);
         if (start instanceof GroupStart.Time(Instant time)
@@ -255,23 +278,14 @@ final class ReadCommand implements Callable<Integer> {
         return untiered ? client.createUntieredReader(streamName, options) : client.createReader(streamName, options);
     }
 
-    private ConfirmedOutput openConfirmedOutput(StandardOutput output) throws IOException {
-        if (command != null) {
-            return new CommandOutput(command);
-        }
-        return StandardOutput.isPipe()
-                ? new PipeOutput(output, System::nanoTime)
-                : ConfirmedOutput.confirmOnWrite(output);
-    }
-
     private void readWithCuts(Path file, GroupStart start, StandardOutput output) throws IOException {
         ReaderOptions options = createReaderOptions(start);
         try (TierstreamClient client = connection.connectClient();
                 ResumableReader reader = client.createReader(streamName, options);
                 var signal = StopSignal.installHook();
-                ConfirmedOutput confirmedOutput = openConfirmedOutput(output)) {
-            var printer = new PollPrinter(confirmedOutput, format, System::nanoTime);
-            new CutPrinter(reader, printer, cut -> CutFile.writeCut(file, cut)).printEvents(signal::isReceived);
+                var commandOutput = command == null ? null : new CommandOutput(command)) {
+            var printer = new PollPrinter(commandOutput == null ? output : commandOutput, format, System::nanoTime);
+            new CutPrinter(reader, cut -> CutFile.writeCut(file, cut)).printEvents(printer, signal::isReceived);
         }
     }
 
@@ -290,9 +304,11 @@ final class ReadCommand implements Callable<Integer> {
         try (TierstreamClient client = connection.connectClient();
                 GroupReader reader = client.joinReaderGroup(streamName, group, options);
                 var signal = StopSignal.installHook();
-                ConfirmedOutput confirmedOutput = openConfirmedOutput(output)) {
+                var commandOutput = command == null ? null : new CommandOutput(command)) {
             new GroupPrinter(reader)
-                    .printEvents(new PollPrinter(confirmedOutput, format, System::nanoTime), signal::isReceived);
+                    .printEvents(
+                            new PollPrinter(commandOutput == null ? output : commandOutput, format, System::nanoTime),
+                            signal::isReceived);
         }
     }
 

@@ -76,7 +76,7 @@ class DashboardIT {
             assertThatThrownBy(superseded.append("k", new byte[1])::get).hasMessageContaining("opened again");
             successor.append("k", new byte[1]).get();
         }
-        runner.runCommand("read s --group g");
+        runner.runCommand("read s --group g --commit-on-write");
         runner.runCommand("stream flush s");
         runner.runCommand("read s");
         try (var kafka = new KafkaClients(cluster.getSpec().getKafkaEndpoints(), Map.of()).createAdmin()) {

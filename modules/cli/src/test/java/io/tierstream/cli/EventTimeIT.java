@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.GroupOptions;
+import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.protocol.model.Bytes;
@@ -87,10 +88,7 @@ class EventTimeIT {
     @Test
     void selectsAcrossTiersAndASplitThroughTheCommandLineGroupsAndHttp() throws IOException {
         client.getAdmin().createStream("trucks");
-        var http = new HttpCaller(
-                HttpClient.newHttpClient(),
-                queryStatus().at("/nodes/0/http_url").asText(),
-                null);
+        HttpCaller http = createHttpCaller();
         String path = "/v1/streams/trucks/events?";
         String first = "{\"k\":\"a\",\"t\":\"2026-03-01T09:59:59.999999+01:00\"}";
         String second = "{\"k\":\"a\",\"t\":\"2026-03-01T08:00:00Z\"}";
@@ -109,10 +107,11 @@ class EventTimeIT {
         assertThat(readLines("trucks " + range)).containsExactly(first, second, third);
         assertThat(readLines("trucks --event-to 2026-03-01T09:00Z --speed 100000"))
                 .containsExactly(first, second, third);
-        assertThat(readLines("trucks --group g " + range)).containsExactly(first, second, third);
+        assertThat(readLines("trucks --group g --commit-on-write " + range)).containsExactly(first, second, third);
         assertThat(client.getAdmin().describeGroup("trucks", "g").lagEventCount())
                 .isZero();
-        assertThat(commands.runFailingCommand(2, "read trucks --group g")).contains("from 2026-03-01T08:00:00Z");
+        assertThat(commands.runFailingCommand(2, "read trucks --group g --commit-on-write"))
+                .contains("from 2026-03-01T08:00:00Z");
         assertThat(http.fetchText(
                                 "GET " + path + "format=value&event_from=2026-03-01T08:30&event_to=2026-03-01T09:00",
                                 "")
@@ -129,7 +128,7 @@ class EventTimeIT {
     @Test
     void resumesAGroupWithTheSameRelativeEventTime() throws IOException {
         client.getAdmin().createStream("recent");
-        assertThat(commands.runFailingCommand(2, "read recent --group g --event-to 1h"))
+        assertThat(commands.runFailingCommand(2, "read recent --group g --commit-on-write --event-to 1h"))
                 .contains("--event-to must be an absolute time");
 
         for (int index = 0; index < 2; index++) {
@@ -137,26 +136,52 @@ class EventTimeIT {
             String excluded = "{\"t\":\"2020-01-01T00:00:00Z\"}";
             commands.runWithInput("append recent --key a --event-time-field t", excluded + "\n" + selected)
                     .assertStatus(0);
-            assertThat(readLines("recent --group g --event-from 1h")).containsExactly(selected);
+            assertThat(readLines("recent --group g --commit-on-write --event-from 1h"))
+                    .containsExactly(selected);
         }
 
         for (String filter : List.of("", " --event-from 2h", " --event-from 1h --event-to 2200-01-01")) {
-            assertThat(commands.runFailingCommand(2, "read recent --group g" + filter))
+            assertThat(commands.runFailingCommand(2, "read recent --group g --commit-on-write" + filter))
                     .contains("(a duration of 3600000 ms), but this member");
         }
+    }
+
+    /** The unread event is later than the first run's bound, and earlier than the bound that a second run computes. */
+    @Test
+    void continuesACutWithItsRelativeEventTime() throws IOException, InterruptedException {
+        client.getAdmin().createStream("resumed");
+        assertThat(readLines("resumed --event-from 1h --save-cut resumed.json --commit-on-write"))
+                .isEmpty();
+        GroupStart.Cut cut = CutFile.readCut(CLUSTER.getWorkingDirectory().resolve("resumed.json"));
+        String unread = "{\"t\":\"%s\"}"
+                .formatted(Instant.EPOCH.plus(cut.filter().eventTimes().minMicros(), ChronoUnit.MICROS));
+        commands.runWithInput("append resumed --key a --event-time-field t", unread)
+                .assertStatus(0);
+        client.getAdmin().resetGroup("resumed", "reset", cut);
+
+        for (String start : List.of(
+                "--cut resumed.json",
+                "--cut resumed.json --group new --commit-on-write",
+                "--group reset --commit-on-write")) {
+            assertThat(readLines("resumed --event-from 1h " + start)).as(start).containsExactly(unread);
+        }
+        String request = "GET /v1/streams/resumed/events?format=value&event_from=1h&from=" + cut.encodeText();
+        assertThat(createHttpCaller().fetchText(request, "").lines()).containsExactly(unread);
+        assertThat(readLines("resumed --event-from 30m --cut resumed.json")).isEmpty();
     }
 
     @Test
     void resumesAGroupWhoseRelativeStartHasPassedItsEnd() throws IOException {
         client.getAdmin().createStream("passed");
         for (String bounds : List.of("--from 1h --to 2020-01-01", "--event-from 1h --event-to 2020-01-01")) {
-            assertThat(commands.runFailingCommand(2, "read passed --group g " + bounds))
+            assertThat(commands.runFailingCommand(2, "read passed --group g --commit-on-write " + bounds))
                     .contains("must not be after");
         }
         assertThat(client.getAdmin().listGroups("passed")).isEmpty();
 
-        assertThat(readLines("passed --group g --from 1h")).isEmpty();
-        assertThat(readLines("passed --group g --from 1h --to 2020-01-01")).isEmpty();
+        assertThat(readLines("passed --group g --commit-on-write --from 1h")).isEmpty();
+        assertThat(readLines("passed --group g --commit-on-write --from 1h --to 2020-01-01"))
+                .isEmpty();
 
         Instant toTime = Instant.now().minus(Duration.ofHours(2));
         ReaderOptions selection = ReaderOptions.DEFAULT
@@ -167,7 +192,7 @@ class EventTimeIT {
         String late = "{\"t\":\"%s\"}".formatted(toTime.minusSeconds(1));
         commands.runWithInput("append passed --key a --event-time-field t", late)
                 .assertStatus(0);
-        assertThat(readLines("passed --group earlier --event-from 1h --event-to " + toTime))
+        assertThat(readLines("passed --group earlier --commit-on-write --event-from 1h --event-to " + toTime))
                 .containsExactly(late);
     }
 
@@ -228,5 +253,12 @@ class EventTimeIT {
 
     private List<String> readLines(String arguments) throws IOException {
         return commands.runCommand("read " + arguments).getLines();
+    }
+
+    private HttpCaller createHttpCaller() throws IOException {
+        return new HttpCaller(
+                HttpClient.newHttpClient(),
+                queryStatus().at("/nodes/0/http_url").asText(),
+                null);
     }
 }

@@ -48,7 +48,8 @@ class ReaderGroupIT {
     void continuesAcrossScalingAndAClusterRestartAndResets() throws IOException {
         client.getAdmin().createStream("runs");
         List<String> oldLines = appendLines("runs", 0, 100);
-        assertThat(commands.runCommand("read runs --group g").getLines()).isEqualTo(oldLines);
+        assertThat(commands.runCommand("read runs --group g --commit-on-write").getLines())
+                .isEqualTo(oldLines);
         Files.writeString(
                 directory.resolve("cut.json"),
                 commands.runCommand("group describe runs g --json").output());
@@ -61,16 +62,19 @@ class ReaderGroupIT {
         cluster.start();
 
         assertThat(getLag("group describe runs g")).isEqualTo(50);
-        assertThat(commands.runCommand("read runs --group g").getLines()).isEqualTo(newLines);
-        assertThat(commands.runCommand("read runs --group g").getLines()).isEmpty();
+        assertThat(commands.runCommand("read runs --group g --commit-on-write").getLines())
+                .isEqualTo(newLines);
+        assertThat(commands.runCommand("read runs --group g --commit-on-write").getLines())
+                .isEmpty();
         assertThat(getLag("group reset runs g --to 1h")).isEqualTo(150);
         assertThat(getLag("group reset runs other --cut cut.json")).isEqualTo(50);
         commands.runCommand("group delete runs g");
         JsonNode groups = commands.runCommand("group list runs --json").parseJson();
         assertThat(groups.findValuesAsText("name")).containsExactly("other");
         assertThat(commands.runFailingCommand(1, "group describe runs g")).contains("group='g' does not exist");
-        assertThat(commands.runFailingCommand(2, "read runs --group a/b")).contains("a/b");
-        assertThat(commands.runFailingCommand(2, "read runs --group g --to 1h --follow"))
+        assertThat(commands.runFailingCommand(2, "read runs --group a/b --commit-on-write"))
+                .contains("a/b");
+        assertThat(commands.runFailingCommand(2, "read runs --group g --commit-on-write --to 1h --follow"))
                 .contains("--to");
     }
 
@@ -78,7 +82,7 @@ class ReaderGroupIT {
     void commitsAndLeavesOnATerminationSignal() throws IOException, InterruptedException {
         client.getAdmin().createStream("signal");
         List<String> lines = appendLines("signal", 0, 100);
-        Process follower = commands.startProcess("read signal --group g --follow");
+        Process follower = commands.startProcess("read signal --group g --commit-on-write --follow");
         try (BufferedReader output = follower.inputReader(UTF_8)) {
             assertThat(output.lines().limit(lines.size())).isEqualTo(lines);
             follower.toHandle().destroy();
@@ -96,7 +100,7 @@ class ReaderGroupIT {
     void savesTheCutAfterWholeLinesOnATerminationSignal() throws IOException {
         client.getAdmin().createStream("signal-cut");
         List<String> lines = appendLines("signal-cut", 0, 100_000);
-        Process reader = commands.startProcess("read signal-cut --save-cut signal.json --follow");
+        Process reader = commands.startProcess("read signal-cut --save-cut signal.json --commit-on-write --follow");
         var printed = new ByteArrayOutputStream();
         try (InputStream output = reader.getInputStream()) {
             printed.write(output.read());
@@ -114,7 +118,7 @@ class ReaderGroupIT {
     @Test
     void commitsNothingThatCouldNotBeWritten() throws IOException, InterruptedException {
         client.getAdmin().createStream("pipe");
-        Process follower = commands.startProcess("read pipe --group g --follow");
+        Process follower = commands.startProcess("read pipe --group g --commit-on-write --follow");
         try {
             follower.getInputStream().close();
             appendLines("pipe", 0, 100);
@@ -126,31 +130,68 @@ class ReaderGroupIT {
         assertThat(getLag("group describe pipe g")).isEqualTo(100);
     }
 
-    /** The program buffers its input, and all lines fit into the pipe. */
+    /** A program can read all lines of a pipe, and fail before it handles them. */
     @ParameterizedTest
-    @CsvSource({"group, --group g, --group g", "cut, --save-cut piped.json, --cut piped.json"})
-    void repeatsTheLinesThatACrashedProgramHasNotHandled(String name, String firstOptions, String nextOptions)
-            throws IOException, InterruptedException {
+    @CsvSource({"group, --group g", "cut, --save-cut piped.json"})
+    void refusesAPipeAndPassesNoLine(String name, String options) throws IOException {
         String streamName = "crash-" + name;
         client.getAdmin().createStream(streamName);
         List<String> lines = appendLines(streamName, 0, 144);
-        Process reader = commands.startProcess("read %s %s --follow".formatted(streamName, firstOptions));
-        try {
-            // Reads of single bytes refill the buffer only when it is empty, whereas larger ones can read ahead.
-            try (InputStream output = reader.getInputStream()) {
-                for (byte expected : (String.join("\n", lines.subList(0, 100)) + "\n").getBytes(UTF_8)) {
-                    assertThat(output.read()).isEqualTo(expected);
-                }
-                Thread.sleep(2000); // Several save intervals.
-            }
-            assertThat(reader.waitFor()).isZero();
-        } finally {
-            reader.destroyForcibly();
-        }
+        String command = "read %s %s".formatted(streamName, options);
 
-        assertThat(commands.runCommand("read %s %s".formatted(streamName, nextOptions))
-                        .getLines())
-                .endsWith(lines.subList(99, lines.size()).toArray(String[]::new));
+        assertThat(commands.runFailingCommand(2, command)).contains("pipe", "--exec", "--commit-on-write");
+        assertThat(client.getAdmin().listGroups(streamName)).isEmpty();
+        assertThat(directory.resolve("piped.json")).doesNotExist();
+
+        Path file = directory.resolve(streamName + ".txt");
+        CommandRunner.waitForResult(commands.createProcessBuilder(command)
+                        .redirectOutput(file.toFile())
+                        .start())
+                .assertStatus(0);
+        assertThat(Files.readAllLines(file)).isEqualTo(lines);
+        Files.deleteIfExists(directory.resolve("piped.json"));
+    }
+
+    /** The loader fails every second batch. */
+    @ParameterizedTest
+    @CsvSource({"group, --group g", "cut, --cut loaded.json --save-cut loaded.json"})
+    void repeatsOnlyTheBatchWhoseCommandHasFailed(String name, String options) throws IOException {
+        String streamName = "load-" + name;
+        client.getAdmin().createStream(streamName);
+        List<String> lines = IntStream.range(0, 4000)
+                .mapToObj(index -> index + "x".repeat(1000))
+                .toList();
+        commands.runWithInput("append %s --key a".formatted(streamName), String.join("\n", lines))
+                .assertStatus(0);
+        Path script = Files.writeString(
+                directory.resolve(streamName + ".sh"),
+                "if rm $0.loaded 2>/dev/null; then cat >/dev/null; exit 3; fi; touch $0.loaded; cat");
+        assertThat(script.toFile().setExecutable(true)).isTrue();
+
+        List<String> loaded = new ArrayList<>();
+        int runCount = 0;
+        CommandRunner.Result result;
+        do {
+            result = commands.runWithInput("read %s %s --exec %s".formatted(streamName, options, script), "");
+            loaded.addAll(result.getLines());
+        } while (result.exitStatus() == 1 && ++runCount < 20);
+
+        result.assertStatus(0);
+        assertThat(runCount).isPositive();
+        assertThat(loaded.equals(lines))
+                .as("%d loaded lines are the %d events", loaded.size(), lines.size())
+                .isTrue();
+    }
+
+    @Test
+    void appendFailsWithAClosedStandardInput() throws IOException {
+        client.getAdmin().createStream("closed");
+        ProcessBuilder builder = commands.createProcessBuilder("append closed --key a");
+        builder.command().addAll(0, List.of("bash", "-c", "exec \"$@\" <&-", "bash"));
+
+        assertThat(CommandRunner.waitForResult(builder.start()).assertStatus(1).errors())
+                .contains("Bad file descriptor");
+        assertThat(client.getAdmin().describeStream("closed").eventCount()).isZero();
     }
 
     @Test

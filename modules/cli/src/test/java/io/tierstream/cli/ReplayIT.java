@@ -41,21 +41,23 @@ class ReplayIT {
         commands.runCommand("stream scale regions --split-at r2 --split-at r3");
         newLines.addAll(appendLines("regions", 100));
 
-        for (String mode : List.of("--save-cut cut.json", "--group g")) {
+        for (String mode : List.of("--save-cut cut.json --commit-on-write", "--group g --commit-on-write")) {
             assertThat(readLines("regions --key-prefix r2/ --speed 5 --to " + time + " " + mode))
                     .isEqualTo(selectLines(oldLines, "r2/"));
         }
-        for (String mode : List.of("--cut cut.json", "--group g", "--from " + time)) {
+        for (String mode : List.of("--cut cut.json", "--group g --commit-on-write", "--from " + time)) {
             assertThat(readLines("regions --key-prefix r2/ " + mode)).isEqualTo(selectLines(newLines, "r2/"));
         }
         assertThat(client.getAdmin().describeGroup("regions", "g").lagEventCount())
                 .isZero();
-        assertThat(commands.runFailingCommand(2, "read regions --group g")).contains("selects keyPrefix='r2/'");
+        assertThat(commands.runFailingCommand(2, "read regions --group g --commit-on-write"))
+                .contains("selects keyPrefix='r2/'");
         assertThat(readLines("regions --key r1/7 --to " + time)).isEqualTo(selectLines(oldLines, "r1/7 "));
 
-        assertThat(readLines("regions --from %s --to %s --save-cut time.json".formatted(time, time)))
+        assertThat(readLines("regions --from %s --to %s --save-cut time.json --commit-on-write".formatted(time, time)))
                 .isEmpty();
-        assertThat(readLines("regions --cut time.json --group other")).containsExactlyInAnyOrderElementsOf(newLines);
+        assertThat(readLines("regions --cut time.json --group other --commit-on-write"))
+                .containsExactlyInAnyOrderElementsOf(newLines);
     }
 
     @Test

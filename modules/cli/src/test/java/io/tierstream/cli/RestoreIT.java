@@ -127,8 +127,8 @@ class RestoreIT {
             assertThat(groupByKey(history.readValues(STREAM_NAME))).isEqualTo(groupByKey(values));
             assertThat(groupByKey(history.queryValues(commands, STREAM_NAME, "")))
                     .isEqualTo(groupByKey(values));
-            assertThat(groupByKey(
-                            commands.runCommand("read fleet --group group").getLines()))
+            assertThat(groupByKey(commands.runCommand("read fleet --group group --commit-on-write")
+                            .getLines()))
                     .isEqualTo(groupByKey(values));
             assertThat(history.readEvents(STREAM_NAME, ReaderOptions.DEFAULT.withFromTime(restoreTime)))
                     .hasSameSizeAs(newValues);

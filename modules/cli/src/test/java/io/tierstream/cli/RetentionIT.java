@@ -139,10 +139,11 @@ class RetentionIT {
                         .toList());
         assertThat(history.queryValues(commands, "cut", " --to 1d")).isEmpty();
         assertThat(admin.getLayout("cut").epoch()).isEqualTo(2 * LineageMark.INTERVAL_EPOCHS);
-        assertThat(commands.runFailingCommand(1, "read cut --group slow"))
+        assertThat(commands.runFailingCommand(1, "read cut --group slow --commit-on-write"))
                 .contains("have expired", "reset the reader group");
         admin.resetGroup("cut", "slow", GroupStart.Boundary.START);
-        assertThat(commands.runCommand("read cut --group slow").getLines())
+        assertThat(commands.runCommand("read cut --group slow --commit-on-write")
+                        .getLines())
                 .containsExactlyInAnyOrderElementsOf(retained);
         assertThat(Polling.waitUntil(
                         () -> history.listObjects(streamId).stream()

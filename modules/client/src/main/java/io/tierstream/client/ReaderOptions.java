@@ -1,10 +1,14 @@
 package io.tierstream.client;
 
+import io.tierstream.protocol.message.GroupMessage.GroupFilter;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.TierstreamException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +62,17 @@ public record ReaderOptions(
             this(from, to, null);
         }
 
+        /** Returns the bounds with which to continue at a position that was read with {@code filter}: its lower one, if it had this age. */
+        public EventTimes continueFilter(@Nullable GroupFilter filter) {
+            if (fromAge == null
+                    || filter == null
+                    || filter.eventTimes() == null
+                    || !Objects.equals(filter.eventFromAgeMillis(), TimeUnit.MILLISECONDS.convert(fromAge))) {
+                return this;
+            }
+            return new EventTimes(Instant.EPOCH.plus(filter.eventTimes().minMicros(), ChronoUnit.MICROS), to, fromAge);
+        }
+
         /** Returns the error of a reader with these bounds, or null if {@code from} is not after {@code to}. */
         public @Nullable TierstreamException findOrderError() {
             return from != null && to != null && from.isAfter(to)
@@ -77,6 +92,7 @@ public record ReaderOptions(
                     "fromCut excludes fromTail=%s and fromTime=%s".formatted(fromTail, fromTime));
         }
         OptionChecks.checkSpeed(speed);
+        eventTimes = eventTimes.continueFilter(fromCut == null ? null : fromCut.filter());
     }
 
     /** Starts at the tail. Useful together with {@link #withFollow}. */
@@ -116,7 +132,7 @@ public record ReaderOptions(
 
     /**
      * Declares that the lower bound of the preceding {@link #withEventTimes} was computed as {@code age} before the present.
-     * In a reader group whose first member declared the same {@code age}, a member then uses that member's bound instead of its own.
+     * At a cut that was read with the same {@code age}, and in a reader group whose first member declared it, that earlier bound applies instead.
      */
     public ReaderOptions withEventFromAge(Duration age) {
         return replaceEventTimes(new EventTimes(eventTimes.from(), eventTimes.to(), age));

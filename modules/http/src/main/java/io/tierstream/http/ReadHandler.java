@@ -17,6 +17,8 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Timer;
 import io.tierstream.text.EventPrinter;
 import io.tierstream.text.JsonReports;
+import io.tierstream.text.TimeArgument;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -195,6 +197,9 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
         }
         options = toTime == null ? options : options.withToTime(toTime);
         options = options.withEventTimes(parameters.findTime("event_from"), parameters.findTime("event_to"));
+        if (parameters.findValue("event_from", Parameters::parseTime) instanceof TimeArgument.Relative(Duration age)) {
+            options = options.withEventFromAge(age);
+        }
         options = speed == null ? options : options.withSpeed(speed);
         return key == null ? options.withKeyPrefix(requireNonNullElse(keyPrefix, Bytes.EMPTY)) : options.withKey(key);
     }

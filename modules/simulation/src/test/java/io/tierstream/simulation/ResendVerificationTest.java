@@ -9,10 +9,12 @@ import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +54,36 @@ class ResendVerificationTest {
                 .hasSize(storedEvents.size() + 2)
                 .containsAll(storedEvents)
                 .contains("d:5", "z:6");
+    }
+
+    /** Each hundred events are in another window, and each move takes the key to another container. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void completesTheResentEventsOfAKeyInOrder(int seed) {
+        startCluster(seed, LONG_INTERVAL, LONG_INTERVAL, 1);
+        List<String> input =
+                IntStream.range(0, 300).mapToObj(sequence -> "a:" + sequence).toList();
+        appendEvents(input.subList(0, 100));
+        long streamId = scenario.awaitResult(scenario.getAdmin().getLayout(STREAM_NAME)).stream()
+                .streamId();
+        scenario.awaitResult(scenario.getClient()
+                .callController(
+                        new ScaleStream(1, STREAM_NAME, streamId, List.of(), List.of(), List.of(Bytes.EMPTY)),
+                        Layout.class));
+        appendEvents(input.subList(100, 200));
+        flushStream();
+        appendEvents(input.subList(200, 300));
+
+        List<Long> completed = new ArrayList<>();
+        StreamWriter writer = openWriter(STREAM_NAME, WRITER_ID);
+        for (int sequence = 0; sequence < input.size(); sequence++) {
+            byte[] record = EventRecord.encode(
+                    "a".getBytes(UTF_8), input.get(sequence).getBytes(UTF_8), EventRecord.NO_EVENT_TIME, List.of());
+            writer.append(sequence, record, (context, _) -> completed.add(context), sequence);
+        }
+
+        assertThat(awaitDuplicateCount(writer)).isEqualTo(input.size());
+        assertThat(completed).hasSameSizeAs(input).isSorted();
     }
 
     @Test

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Splits bytes into lines that end with LF, CRLF or the end of the input, without decoding them. Drops empty lines and a
@@ -14,6 +16,10 @@ import java.util.List;
  */
 public final class LineSplitter implements InputSplitter {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+
+    /** The first bytes of files whose lines this class would cut into garbage. None of them starts UTF-8 text. */
+    private static final Map<String, String> FORMATS_BY_HEX_PREFIX =
+            Map.of("fffe", "UTF-16 or UTF-32", "feff", "UTF-16", "0000feff", "UTF-32", "1f8b08", "gzip");
 
     private final int maxLineBytes;
 
@@ -79,6 +85,9 @@ public final class LineSplitter implements InputSplitter {
                 return lines;
             }
             if (newlineIndex >= 0 || (endOfInput && buffer.isReadable())) {
+                if (lineNumber == 1) {
+                    checkFormat(endIndex);
+                }
                 if (contentEnd > contentStart) {
                     lines.add(new Line(lineNumber, Arrays.copyOfRange(buffer.array(), contentStart, contentEnd)));
                 }
@@ -91,6 +100,17 @@ public final class LineSplitter implements InputSplitter {
             }
         }
         return lines;
+    }
+
+    private void checkFormat(int endIndex) throws InvalidLineException {
+        int startIndex = buffer.readerIndex();
+        String prefix = HexFormat.of().formatHex(buffer.array(), startIndex, Math.min(endIndex, startIndex + 4));
+        for (Map.Entry<String, String> format : FORMATS_BY_HEX_PREFIX.entrySet()) {
+            if (prefix.startsWith(format.getKey())) {
+                throw new InvalidLineException(
+                        lineNumber, "the input is %s; convert it to uncompressed UTF-8".formatted(format.getValue()));
+            }
+        }
     }
 
     /** Returns the index of the content of the line that ends at {@code endIndex}. */

@@ -8,9 +8,11 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LineReaderTest {
@@ -30,6 +32,14 @@ class LineReaderTest {
     void returnsNoLineForEmptyInput(String text) throws IOException {
         assertThat(new LineReader(createInput(text, 1), MAX_LINE_BYTES).readLines())
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"fffe61000a00, UTF-16", "feff0061000a, UTF-16", "0000feff0000000a, UTF-32", "1f8b08000a01, gzip"})
+    void refusesAnotherEncodingBeforeItsFirstLine(String hexInput, String expectedFormat) {
+        var reader = new LineReader(new ByteArrayInputStream(HexFormat.of().parseHex(hexInput)), MAX_LINE_BYTES);
+
+        assertThatThrownBy(reader::readLines).hasMessageContainingAll("line 1", expectedFormat);
     }
 
     @Test

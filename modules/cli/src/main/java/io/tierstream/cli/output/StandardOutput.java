@@ -1,20 +1,12 @@
 package io.tierstream.cli.output;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
-import io.tierstream.cli.read.PipeOutput;
 import java.io.FileDescriptor;
-import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,12 +18,12 @@ import org.slf4j.LoggerFactory;
  * Unbuffered standard output, which enlarges a Linux pipe at the first write that exceeds its default capacity. With that
  * capacity, the two processes wait for each other every 64 KiB. Short outputs do not load the linker. Not thread-safe.
  */
-public final class StandardOutput extends FileOutputStream implements PipeOutput.Pipe {
+public final class StandardOutput extends FileOutputStream {
     private static final int STDOUT_FILENO = 1;
     private static final int F_SETPIPE_SZ = 1031;
     private static final int S_IFMT = 0170000;
     private static final int S_IFIFO = 0010000;
-    private static final int POLLERR = 8;
+    private static final int S_IFSOCK = 0140000;
     /** The JDK exposes EPIPE only through this message. */
     private static final String BROKEN_PIPE = "Broken pipe";
 
@@ -43,10 +35,6 @@ public final class StandardOutput extends FileOutputStream implements PipeOutput
     private final AtomicLong writeCount = new AtomicLong();
     private boolean resizePending = "Linux".equals(System.getProperty("os.name"));
 
-    /** Only queries the descriptor, for which {@code available} is FIONREAD. */
-    private final FileInputStream descriptor = new FileInputStream(FileDescriptor.out);
-
-    private @Nullable MethodHandle pollFunction;
     private @Nullable IOException failure;
 
     public StandardOutput() {
@@ -75,40 +63,10 @@ public final class StandardOutput extends FileOutputStream implements PipeOutput
         }
     }
 
-    public static boolean isPipe() throws IOException {
+    public static boolean isPipeOrSocket() throws IOException {
         Path path = Path.of("/proc/self/fd/" + STDOUT_FILENO);
-        return Files.exists(path) && ((int) Files.getAttribute(path, "unix:mode") & S_IFMT) == S_IFIFO;
-    }
-
-    @Override
-    public int getUnreadBytes() throws IOException {
-        return descriptor.available();
-    }
-
-    @Override
-    public void checkReader() throws IOException {
-        if ((pollEvents() & POLLERR) != 0) {
-            failure = new IOException(BROKEN_PIPE);
-            throw failure;
-        }
-    }
-
-    /** Returns the {@code revents} of a {@code struct pollfd} that requests no event. */
-    @SuppressWarnings("restricted")
-    private short pollEvents() throws IOException {
-        if (pollFunction == null) {
-            Linker linker = Linker.nativeLinker();
-            pollFunction = linker.downcallHandle(
-                    linker.defaultLookup().findOrThrow("poll"),
-                    FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
-        }
-        try (var arena = Arena.ofConfined()) {
-            MemorySegment request = arena.allocateFrom(JAVA_INT, STDOUT_FILENO, 0);
-            int _ = (int) pollFunction.invokeExact(request, 1L, 0);
-            return request.get(JAVA_SHORT, Integer.BYTES + Short.BYTES);
-        } catch (Throwable error) {
-            throw new IOException("cannot poll standard output", error);
-        }
+        int fileType = Files.exists(path) ? (int) Files.getAttribute(path, "unix:mode") & S_IFMT : 0;
+        return fileType == S_IFIFO || fileType == S_IFSOCK;
     }
 
     /** May be called from any thread. */

@@ -2,21 +2,26 @@ package io.tierstream.cli.read;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a shell command for each batch, with its lines as standard input. The exit status 0 confirms them. */
-public final class CommandOutput extends ConfirmedOutput {
+public final class CommandOutput extends OutputStream {
     private final String command;
     private @Nullable Process process;
-    private long confirmedBytes;
 
     public CommandOutput(String command) {
         this.command = command;
     }
 
     @Override
-    void writeBytes(byte[] bytes, int offset, int length) throws IOException {
+    public void write(int value) throws IOException {
+        write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
         if (process == null) {
             process = new ProcessBuilder("sh", "-c", command)
                     .redirectOutput(Redirect.INHERIT)
@@ -34,19 +39,13 @@ public final class CommandOutput extends ConfirmedOutput {
         }
     }
 
-    @Override
+    /** Ends the input of the command, and returns if it succeeds. */
     void endBatch() throws IOException {
         int exitStatus = waitForExit();
         if (exitStatus != 0) {
             throw new IOException("--exec='%s' exited with status=%d, so the next run repeats its batch"
                     .formatted(command, exitStatus));
         }
-        confirmedBytes = getWrittenBytes();
-    }
-
-    @Override
-    long pollConfirmedBytes() {
-        return confirmedBytes;
     }
 
     @Override

@@ -6,14 +6,16 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prints the events of a group member. An event counts as processed only after the output has confirmed it. On SIGINT or SIGTERM
  * the member commits and leaves, so that the next one neither waits for its session nor repeats a line.
  */
-public final class GroupPrinter {
+public final class GroupPrinter implements PollPrinter.PositionStore {
     private final GroupReader reader;
 
     /** {@code reader} must commit manually. */
@@ -23,22 +25,22 @@ public final class GroupPrinter {
 
     /** Prints until the end of the stream or a signal, and leaves the group. */
     public void printEvents(PollPrinter printer, BooleanSupplier isStopping) throws IOException {
-        while (!isStopping.getAsBoolean() && !reader.isEndOfStream()) {
-            List<Event> events = reader.poll(printer.getPollTimeout());
-            printer.printEvents(
-                    events,
-                    count -> {
-                        Event lastEvent = events.get(count - 1);
-                        printer.addPosition(() -> commitEvents(lastEvent));
-                    },
-                    isStopping);
-        }
-        printer.saveFinalPosition(StopSignal.CONFIRMATION_TIMEOUT.toNanos());
+        printer.printEvents(reader, this, isStopping);
         reader.commitAndClose();
     }
 
+    /** Successors and other members wait for the commits. */
+    @Override
+    public Duration getSaveInterval() {
+        return Duration.ofMillis(100);
+    }
+
     /** Also shows the member that its events are being processed. After an expiry, the member joins again by itself. */
-    private void commitEvents(Event lastEvent) {
+    @Override
+    public void savePosition(@Nullable Event lastEvent, List<Event> unconfirmedEvents) {
+        if (lastEvent == null) {
+            return;
+        }
         try {
             reader.commit(lastEvent);
         } catch (TierstreamException exception) {

@@ -1,23 +1,23 @@
 package io.tierstream.cli.read;
 
 import io.tierstream.client.Event;
+import io.tierstream.client.EventReader;
 import io.tierstream.text.EventPrinter;
 import java.io.BufferedOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Prints polls, and saves a reader's positions once the output has confirmed the lines before them. It prints in small steps,
- * so that a position can be saved within a poll that a slow consumer takes long to accept. Not thread-safe.
+ * Prints the polls of a reader, and saves the position after the confirmed lines. A {@link CommandOutput} confirms a poll with its
+ * exit status, and any other output a line by accepting it. It prints in small steps, so that a position can be saved within a poll
+ * that a slow consumer takes long to accept. Not thread-safe.
  */
 public final class PollPrinter {
     private static final int STEP_BYTES = 16 << 10;
@@ -25,34 +25,47 @@ public final class PollPrinter {
     /** An estimate of the bytes of a line besides its value. */
     private static final int LINE_OVERHEAD_BYTES = 64;
 
-    private static final long SAVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final Duration CONFIRMATION_POLL_TIMEOUT = Duration.ofMillis(1);
-    private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMillis(200);
+    /** Bounds the delay of a signal. */
+    private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    private final ConfirmedOutput output;
+    private final OutputStream output;
     private final EventPrinter printer;
     private final LongSupplier nanoClock;
-    private final Deque<Position> unconfirmedPositions = new ArrayDeque<>();
-    private @Nullable Position confirmedPosition;
-    private long confirmedBytes;
+    private List<Event> unconfirmedEvents = List.of();
+    private @Nullable Event lastUnsavedEvent;
     private long savedNanos;
 
-    private record Position(long outputBytes, Runnable saveAction) {}
+    /** Where a reader's position is stored. */
+    interface PositionStore {
+        Duration getSaveInterval();
 
-    public PollPrinter(ConfirmedOutput output, EventPrinter.Format format, LongSupplier nanoClock) throws IOException {
+        /**
+         * @param lastEvent the last event that has been confirmed since the previous call, if any
+         * @param unconfirmedEvents a suffix of the last poll
+         */
+        void savePosition(@Nullable Event lastEvent, List<Event> unconfirmedEvents);
+    }
+
+    public PollPrinter(OutputStream output, EventPrinter.Format format, LongSupplier nanoClock) throws IOException {
         this.output = output;
         this.printer = new EventPrinter(new BufferedOutputStream(output, 4 * STEP_BYTES), format);
         this.nanoClock = nanoClock;
-        this.savedNanos = nanoClock.getAsLong() - SAVE_INTERVAL_NANOS;
     }
 
-    /**
-     * Prints {@code events}, or only the first ones if {@code isStopping} becomes true. The caller also passes empty polls.
-     *
-     * @param stepAction receives the number of printed events after each step, the last included, and may call {@link #addPosition}
-     * @return the number of printed events
-     */
-    public int printEvents(List<Event> events, IntConsumer stepAction, BooleanSupplier isStopping) throws IOException {
+    /** Prints until the end of the stream, a signal or a failure, and saves the position in each case. */
+    void printEvents(EventReader reader, PositionStore store, BooleanSupplier isStopping) throws IOException {
+        savePosition(store);
+        try (Closeable _ = () -> savePosition(store)) {
+            while (!isStopping.getAsBoolean() && !reader.isEndOfStream()) {
+                long timeoutNanos = Math.clamp(computeNanosUntilSave(store), 0, MAX_POLL_NANOS);
+                printPoll(reader.poll(Duration.ofNanos(timeoutNanos)), store, isStopping);
+                savePositionIfDue(store);
+            }
+        }
+    }
+
+    private void printPoll(List<Event> events, PositionStore store, BooleanSupplier isStopping) throws IOException {
+        unconfirmedEvents = events;
         int printedCount = 0;
         while (printedCount < events.size() && !isStopping.getAsBoolean()) {
             for (long stepBytes = 0; stepBytes < STEP_BYTES && printedCount < events.size(); printedCount++) {
@@ -62,65 +75,36 @@ public final class PollPrinter {
                 stepBytes += LINE_OVERHEAD_BYTES + (value == null ? 0 : value.length);
             }
             printer.flush();
-            stepAction.accept(printedCount);
-            savePositionIfDue();
+            if (!(output instanceof CommandOutput)) {
+                confirmEvents(events, printedCount);
+            }
+            savePositionIfDue(store);
         }
-        output.endBatch();
-        savePositionIfDue();
-        return printedCount;
-    }
-
-    /** Runs {@code saveAction}, or that of a later position, once the lines printed so far are confirmed. */
-    public void addPosition(Runnable saveAction) {
-        if (!unconfirmedPositions.isEmpty()
-                && unconfirmedPositions.getLast().outputBytes() == output.getWrittenBytes()) {
-            unconfirmedPositions.removeLast();
-        }
-        unconfirmedPositions.add(new Position(output.getWrittenBytes(), saveAction));
-    }
-
-    /** Returns how long the next poll may wait without delaying the output. */
-    public Duration getPollTimeout() {
-        return confirmedBytes < output.getWrittenBytes() || confirmedPosition != null
-                ? CONFIRMATION_POLL_TIMEOUT
-                : IDLE_POLL_TIMEOUT;
-    }
-
-    /** Waits up to {@code timeoutNanos} for the confirmation of all lines, and saves the last confirmed position. */
-    public void saveFinalPosition(long timeoutNanos) throws IOException {
-        long startNanos = nanoClock.getAsLong();
-        confirmPositions();
-        while (!unconfirmedPositions.isEmpty() && nanoClock.getAsLong() - startNanos < timeoutNanos) {
-            LockSupport.parkNanos(CONFIRMATION_POLL_TIMEOUT.toNanos());
-            savePositionIfDue();
-        }
-        savePosition();
-    }
-
-    boolean hasUnconfirmedPosition() {
-        return !unconfirmedPositions.isEmpty();
-    }
-
-    private void savePositionIfDue() throws IOException {
-        confirmPositions();
-        if (nanoClock.getAsLong() - savedNanos >= SAVE_INTERVAL_NANOS) {
-            savePosition();
+        if (output instanceof CommandOutput command && printedCount > 0) {
+            command.endBatch();
+            confirmEvents(events, printedCount);
+            savePosition(store);
         }
     }
 
-    private void confirmPositions() throws IOException {
-        confirmedBytes = output.pollConfirmedBytes();
-        while (!unconfirmedPositions.isEmpty() && unconfirmedPositions.element().outputBytes() <= confirmedBytes) {
-            confirmedPosition = unconfirmedPositions.remove();
+    private void confirmEvents(List<Event> events, int eventCount) {
+        lastUnsavedEvent = events.get(eventCount - 1);
+        unconfirmedEvents = events.subList(eventCount, events.size());
+    }
+
+    private long computeNanosUntilSave(PositionStore store) {
+        return savedNanos + store.getSaveInterval().toNanos() - nanoClock.getAsLong();
+    }
+
+    private void savePositionIfDue(PositionStore store) {
+        if (computeNanosUntilSave(store) <= 0) {
+            savePosition(store);
         }
     }
 
-    private void savePosition() {
-        Position position = confirmedPosition;
-        if (position != null) {
-            confirmedPosition = null;
-            position.saveAction().run();
-            savedNanos = nanoClock.getAsLong();
-        }
+    private void savePosition(PositionStore store) {
+        store.savePosition(lastUnsavedEvent, unconfirmedEvents);
+        lastUnsavedEvent = null;
+        savedNanos = nanoClock.getAsLong();
     }
 }

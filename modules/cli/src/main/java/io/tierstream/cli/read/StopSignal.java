@@ -6,9 +6,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Delays the exit after SIGINT or SIGTERM until it is closed, so that a printer can end its line and save its position. */
 public final class StopSignal implements AutoCloseable {
-    /** How long a printer that stops waits for the confirmation of its last lines. */
-    static final Duration CONFIRMATION_TIMEOUT = Duration.ofMillis(1500);
-
     /** The output may be a pipe that nothing reads any more. */
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(4);
 

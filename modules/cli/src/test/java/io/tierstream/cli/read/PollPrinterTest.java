@@ -3,9 +3,11 @@ package io.tierstream.cli.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.Event;
+import io.tierstream.client.EventReader;
 import io.tierstream.text.EventPrinter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -46,12 +48,42 @@ class PollPrinterTest {
 
     /** The clock advances with the lines that the output accepts. */
     private void printEvents(BooleanSupplier isStopping) throws IOException {
-        var printer = new PollPrinter(
-                ConfirmedOutput.confirmOnWrite(output),
-                EventPrinter.Format.VALUE,
-                () -> TimeUnit.SECONDS.toNanos(countLines()) / LINES_PER_SECOND);
-        printer.printEvents(events, count -> printer.addPosition(() -> recordSave(count)), isStopping);
-        printer.saveFinalPosition(0);
+        var reader = new EventReader() {
+            private boolean polled;
+
+            @Override
+            public List<Event> poll(Duration timeout) {
+                polled = true;
+                return events;
+            }
+
+            @Override
+            public boolean isEndOfStream() {
+                return polled;
+            }
+
+            @Override
+            public void close() {}
+        };
+        var store = new PollPrinter.PositionStore() {
+            @Override
+            public Duration getSaveInterval() {
+                return Duration.ofMillis(500);
+            }
+
+            @Override
+            public void savePosition(Event lastEvent, List<Event> unconfirmedEvents) {
+                if (lastEvent != null) {
+                    assertThat(lastEvent.offset() + 1).isEqualTo(events.size() - unconfirmedEvents.size());
+                    recordSave(events.size() - unconfirmedEvents.size());
+                }
+            }
+        };
+        new PollPrinter(
+                        output,
+                        EventPrinter.Format.VALUE,
+                        () -> TimeUnit.SECONDS.toNanos(countLines()) / LINES_PER_SECOND)
+                .printEvents(reader, store, isStopping);
     }
 
     private void recordSave(int eventCount) {

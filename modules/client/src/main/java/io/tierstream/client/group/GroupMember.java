@@ -3,6 +3,7 @@ package io.tierstream.client.group;
 import io.tierstream.client.Event;
 import io.tierstream.client.GroupOptions;
 import io.tierstream.client.GroupReader;
+import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
@@ -20,8 +21,6 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Timer;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -89,25 +88,20 @@ public final class GroupMember {
     /** Creates the group if it does not exist, and joins it. {@code workers} decode slices. */
     public static CompletableFuture<GroupMember> join(
             ClusterClient cluster, Executor workers, String streamName, String groupName, GroupOptions options) {
-        ReaderOptions.EventTimes times = options.selection().eventTimes();
-        TierstreamException orderError = times.findOrderError();
-        if (orderError == null) {
+        if (options.selection().eventTimes().fromAge() == null) {
             return ensureGroupAndJoin(cluster, workers, streamName, groupName, options);
         }
-        if (times.fromAge() == null) {
-            return CompletableFuture.failedFuture(orderError);
-        }
-        // The relative bound has passed the upper one, so only the bound of an existing group is valid.
-        GroupOptions emptySelection = replaceEventFrom(options, Objects.requireNonNull(times.to()));
         return StreamGroups.locateGroup(cluster, streamName, groupName)
-                .thenCompose(stream -> adoptGroupBound(stream, groupName, emptySelection, orderError))
-                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
-                        Failures.unwrapError(error).getCode() == ErrorCode.GROUP_NOT_FOUND ? orderError : error))
+                .thenCompose(stream -> adoptGroupBound(stream, groupName, options))
                 .thenCompose(adopted -> ensureGroupAndJoin(cluster, workers, streamName, groupName, adopted));
     }
 
     private static CompletableFuture<GroupMember> ensureGroupAndJoin(
             ClusterClient cluster, Executor workers, String streamName, String groupName, GroupOptions options) {
+        TierstreamException orderError = options.selection().eventTimes().findOrderError();
+        if (orderError != null) {
+            return CompletableFuture.failedFuture(orderError);
+        }
         return new GroupOperations(cluster, workers)
                 .ensureGroup(streamName, groupName, options)
                 .thenCompose(stream -> stream.skipRemovedSegments(
@@ -126,7 +120,7 @@ public final class GroupMember {
                                 .thenCompose(end -> startMember(stream, workers, groupName, options, end)));
     }
 
-    /** The coordinator refuses any other filter than the group's, so a member with a relative bound joins again with the group's. */
+    /** The coordinator refuses any other filter than the group's, so a member with a relative bound joins again if another has set it meanwhile. */
     private static CompletableFuture<GroupMember> startMember(
             StreamGroups stream, Executor workers, String groupName, GroupOptions options, @Nullable GroupEnd end) {
         var member = new GroupMember(stream, workers, groupName, options, end);
@@ -135,33 +129,30 @@ public final class GroupMember {
             if (age == null || Failures.unwrapError(error).getCode() != ErrorCode.INVALID_ARGUMENT) {
                 return CompletableFuture.failedFuture(error);
             }
-            return adoptGroupBound(stream, groupName, options, error)
-                    .thenCompose(adopted -> startMember(stream, workers, groupName, adopted, end));
+            return adoptGroupBound(stream, groupName, options)
+                    .thenCompose(adopted -> adopted.selection().equals(options.selection())
+                            ? CompletableFuture.failedFuture(error)
+                            : startMember(stream, workers, groupName, adopted, end));
         });
     }
 
-    /** Returns {@code options} with the group's lower bound, or fails with {@code error} unless only that bound differs. */
+    /** Returns {@code options}, which must have an age, with the lower bound of the group, or of the cut at which it starts. */
     private static CompletableFuture<GroupOptions> adoptGroupBound(
-            StreamGroups stream, String groupName, GroupOptions options, Throwable error) {
-        GroupFilter memberFilter =
-                new EventFilter(options.selection(), stream.getStream().config().routing()).createGroupFilter();
-        return stream.fetchSnapshot(groupName).thenCompose(group -> {
-            GroupFilter filter = group.filter();
-            if (filter == null || !filter.differsOnlyInResolvedBound(memberFilter)) {
-                return CompletableFuture.failedFuture(error);
+            StreamGroups stream, String groupName, GroupOptions options) {
+        return stream.fetchSnapshot(groupName).handle((group, error) -> {
+            GroupFilter filter;
+            if (error == null) {
+                filter = group.filter() != null ? group.filter() : group.startFilter();
+            } else if (Failures.unwrapError(error).getCode() == ErrorCode.GROUP_NOT_FOUND) {
+                filter = options.start() instanceof GroupStart.Cut cut ? cut.filter() : null;
+            } else {
+                throw Failures.unwrapError(error);
             }
-            long fromMicros = Objects.requireNonNull(filter.eventTimes()).minMicros();
-            return CompletableFuture.completedFuture(
-                    replaceEventFrom(options, Instant.EPOCH.plus(fromMicros, ChronoUnit.MICROS)));
+            ReaderOptions.EventTimes times = options.selection().eventTimes().continueFilter(filter);
+            return options.withSelection(options.selection()
+                    .withEventTimes(times.from(), times.to())
+                    .withEventFromAge(Objects.requireNonNull(times.fromAge())));
         });
-    }
-
-    /** Keeps the age of {@code options}, which must have one. */
-    private static GroupOptions replaceEventFrom(GroupOptions options, Instant from) {
-        ReaderOptions.EventTimes times = options.selection().eventTimes();
-        return options.withSelection(options.selection()
-                .withEventTimes(from, times.to())
-                .withEventFromAge(Objects.requireNonNull(times.fromAge())));
     }
 
     public CompletableFuture<List<Event>> poll(long timeoutNanos) {

@@ -15,7 +15,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -221,9 +223,24 @@ final class DuplicateVerifier {
             }
             lastMatchContainerId = containerId;
             lastMatchWindowNumber = result.lastFoundWindowNumber();
-            foundIndexes.stream().forEach(index -> events.get(index).verifiedDuplicate = true);
+            markDuplicates();
             queue.onDuplicatesVerified(events.get(0));
             return true;
+        }
+
+        /** A found event behind another of its key stays in the queue for a later search, so that their callbacks run in order. */
+        private void markDuplicates() {
+            Set<Bytes> remainingKeys = new HashSet<>();
+            int index = 0;
+            int endIndex = foundIndexes.length();
+            for (PendingEvent event = events.get(0); event != null && index < endIndex; event = event.next) {
+                boolean found = event.sequence == events.get(index).sequence && foundIndexes.get(index++);
+                if (found && (remainingKeys.isEmpty() || !remainingKeys.contains(event.copyKey()))) {
+                    event.verifiedDuplicate = true;
+                } else {
+                    remainingKeys.add(event.copyKey());
+                }
+            }
         }
 
         /** Returns whether the search continues. An object can be missing from a bucket that is an old copy for a while. */

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tierstream.client.AppendCallback;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.protocol.event.AppendBatch;
+import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.event.PackedRecords;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.TierstreamException;
@@ -116,6 +117,13 @@ final class PendingEvent {
 
     byte[] copyRecord() {
         return Arrays.copyOfRange(slab.bytes, recordIndex, recordIndex + recordLength);
+    }
+
+    /** A null key counts as the empty key. */
+    Bytes copyKey() {
+        int keyIndex = EventRecord.getKeyIndex(recordIndex);
+        return Bytes.wrap(
+                Arrays.copyOfRange(slab.bytes, keyIndex, keyIndex + EventRecord.getKeyLength(slab.bytes, recordIndex)));
     }
 
     byte[] copyPlainRecord() {

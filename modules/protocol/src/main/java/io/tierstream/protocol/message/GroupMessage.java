@@ -60,18 +60,6 @@ public sealed interface GroupMessage extends Message {
             @Nullable Long eventFromAgeMillis) {
         public static final GroupFilter ALL = new GroupFilter(Bytes.EMPTY, false, null, null);
 
-        /** Returns whether the filters differ only in the lower bound that they have computed from the same age. */
-        public boolean differsOnlyInResolvedBound(GroupFilter other) {
-            return eventFromAgeMillis != null
-                    && eventFromAgeMillis.equals(other.eventFromAgeMillis)
-                    && keyPrefix.equals(other.keyPrefix)
-                    && exactKey == other.exactKey
-                    && eventTimes != null
-                    && other.eventTimes != null
-                    && eventTimes.maxMicros() == other.eventTimes.maxMicros()
-                    && eventTimes.minMicros() != other.eventTimes.minMicros();
-        }
-
         /** Throws {@code INVALID_ARGUMENT} if {@code next} selects an event that a position with this filter may have passed. */
         public void checkContinuation(GroupFilter next) {
             if (!enclosesKeys(next) || !enclosesEventTimes(next)) {

@@ -92,7 +92,7 @@ class GroupFilterTest extends GroupFixture {
         world.runFor(EVENT_AGE.multipliedBy(2));
 
         ReaderOptions selection = createRelativeOptions(toTime).selection();
-        assertRefused(selection.withKeyPrefix("a"), "must not be after");
+        assertRefused(selection.withKeyPrefix("a"), "but this member selects keyPrefix='a'");
         assertRefused(selection.withEventTimes(getTime(), toTime), "must not be after");
         new Member(createRelativeOptions(toTime)).pollContinuously();
         awaitNoLag();
