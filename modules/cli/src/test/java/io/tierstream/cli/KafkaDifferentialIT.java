@@ -16,6 +16,7 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.TopicOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -90,6 +91,8 @@ class KafkaDifferentialIT {
                 .as("the last deleted record, whose append time a later one could have, and the retained one")
                 .extracting(event -> new String(event.value(), UTF_8))
                 .containsExactlyInAnyOrder("6", "7");
+        // New partitions would show the deleted record again.
+        CLUSTER.getClient().getAdmin().truncateStream(topic, Instant.now());
         AdminScript.checkAddedPartitions(KafkaClients.of(CLUSTER), topic);
     }
 

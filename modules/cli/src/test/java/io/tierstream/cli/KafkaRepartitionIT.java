@@ -4,14 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tierstream.client.Admin;
 import io.tierstream.client.EventWriter;
+import io.tierstream.client.StreamDescription;
+import io.tierstream.client.StreamUpdate;
 import io.tierstream.kafka.context.TokenContext;
-import java.io.IOException;
+import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.TopicOptions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -32,12 +37,12 @@ class KafkaRepartitionIT {
     private final KafkaClients kafka = KafkaClients.of(CLUSTER);
 
     @Test
-    void groupWithTheDefaultResetPolicyGetsItsUnreadEvents() throws IOException {
+    void groupWithTheDefaultResetPolicyGetsItsUnreadEvents() throws Exception {
         assertThat(consumeAfterRepartition("latest")).contains("eu/1", "us/1");
     }
 
     @Test
-    void groupThatResetsToTheEarliestOffsetGetsItsUnreadEvents() throws IOException {
+    void groupThatResetsToTheEarliestOffsetGetsItsUnreadEvents() throws Exception {
         assertThat(consumeAfterRepartition("earliest")).contains("eu/1", "us/1");
     }
 
@@ -107,17 +112,72 @@ class KafkaRepartitionIT {
         assertThat(KafkaClients.readStream(CLUSTER.getClient(), "fleet")).hasSize(6);
     }
 
-    /** Returns the keys that a group gets until it has reached the end. It committed before the events and the change. */
-    private List<String> consumeAfterRepartition(String resetPolicy) throws IOException {
+    @Test
+    void partitionsChangeOnlyAfterTheKafkaClientsHaveStopped() throws Exception {
+        CLUSTER.getCommands().runCommand("stream create used --prefix-topic used.eu=eu/");
+        StreamDescription before = CLUSTER.getClient().getAdmin().describeStream("used");
+        try (var producer = kafka.createProducer(Map.of())) {
+            producer.send(new ProducerRecord<>("used", "eu/1", "")).get();
+            assertThat(CLUSTER.getCommands().runFailingCommand(1, "stream update used --topic-boundary us/"))
+                    .contains(
+                            "producer connections: 1", "Stop its Kafka producers", "--delete-offsets", "--to-datetime");
+        }
+        try (var consumer = kafka.createConsumer(Map.of("auto.offset.reset", "earliest"))) {
+            consumer.assign(List.of(new TopicPartition("used.eu", 0)));
+            KafkaClients.pollRecords(consumer, 1);
+            assertThatThrownBy(() -> addPartition("used")).hasMessageContaining("consumer connections: 1");
+        }
+        try (var member = kafka.createConsumer(Map.of("group.id", "paused", "enable.auto.commit", false))) {
+            member.subscribe(List.of("used"));
+            KafkaClients.waitUntil("the assignment", () -> {
+                member.poll(Duration.ofMillis(100));
+                return !member.assignment().isEmpty();
+            });
+            assertThatThrownBy(() -> addPartition("used")).hasMessageContaining("group members: 1");
+        }
+        StreamDescription after = CLUSTER.getClient().getAdmin().describeStream("used");
+        assertThat(after.stream()).isEqualTo(before.stream());
+        assertThat(after.activeSegments()).isEqualTo(before.activeSegments());
+
+        assertThat(addPartition("used").stream().countPartitions()).isEqualTo(2);
+    }
+
+    private static StreamDescription addPartition(String topic) {
+        Admin admin = CLUSTER.getClient().getAdmin();
+        admin.updateStream(
+                topic, new StreamUpdate(null, null, null), TopicOptions.ofBoundaries(List.of(Bytes.ofUtf8("us/"))));
+        return admin.describeStream(topic);
+    }
+
+    /**
+     * Returns the keys that a group gets until it has reached the end. It committed before the events, so the change is refused until
+     * the operator follows the steps of the refusal.
+     */
+    private List<String> consumeAfterRepartition(String resetPolicy) throws Exception {
         String topic = "regions-" + resetPolicy;
         Map<String, Object> settings = Map.of("group.id", topic, "auto.offset.reset", resetPolicy);
+        List<TopicPartition> partitions = List.of(new TopicPartition(topic, 0), new TopicPartition(topic, 1));
         CLUSTER.getClient().getAdmin().createStream(topic);
         try (var consumer = kafka.createConsumer(settings)) {
-            consumer.commitSync(Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0)));
+            consumer.commitSync(Map.of(partitions.getFirst(), new OffsetAndMetadata(0)));
         }
         appendEvent(topic, "eu/1", EVENT_TIME);
         appendEvent(topic, "us/1", EVENT_TIME);
+        assertThatThrownBy(() -> addPartition(topic)).hasMessageContaining("groups with commits: 1");
+        try (var admin = kafka.createAdmin()) {
+            admin.deleteConsumerGroupOffsets(topic, Set.of(partitions.getFirst()))
+                    .all()
+                    .get();
+        }
         CLUSTER.getCommands().runCommand("stream update " + topic + " --topic-boundary us/");
+        try (var consumer = kafka.createConsumer(settings)) {
+            for (TopicPartition partition : partitions) {
+                long offset = consumer.offsetsForTimes(Map.of(partition, EVENT_TIME.toEpochMilli()))
+                        .get(partition)
+                        .offset();
+                consumer.commitSync(Map.of(partition, new OffsetAndMetadata(offset)));
+            }
+        }
         List<String> keys = new ArrayList<>();
         try (var consumer = kafka.createConsumer(settings)) {
             consumer.subscribe(List.of(topic));

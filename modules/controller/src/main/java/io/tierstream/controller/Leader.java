@@ -59,6 +59,7 @@ import io.tierstream.protocol.message.SecurityMessage.ListTokens;
 import io.tierstream.protocol.message.SecurityMessage.RevokeToken;
 import io.tierstream.protocol.message.SecurityMessage.Tokens;
 import io.tierstream.protocol.message.TableMessage.GetTable;
+import io.tierstream.protocol.message.TopicMessage.CheckPartitionChange;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ErrorCode;
@@ -99,6 +100,7 @@ final class Leader {
     private final GrowthAdmission admission;
     private final StreamRequests streamRequests;
     private final UpdateRounds updates;
+    private final PartitionChanges partitionChanges;
     private final AutoScaler autoScaler;
     private final ClusterClock clock;
     private final RetentionManager retention;
@@ -137,6 +139,7 @@ final class Leader {
         this.admission = new GrowthAdmission(state, proposer, new SplitAdmission(state.getStreams(), containers));
         this.streamRequests = new StreamRequests(loop, state.getStreams(), state.getRequests(), placement, admission);
         this.updates = new UpdateRounds(loop, state.getStreams(), proposer);
+        this.partitionChanges = new PartitionChanges(loop, state);
         this.clock = new ClusterClock(loop, config, state, proposer, detector::isContainerReady);
         this.retention = new RetentionManager(
                 loop,
@@ -183,15 +186,17 @@ final class Leader {
                 runAfterBarrier(reply, () -> streamRequests.scaleStream(scale, deadline, audit, reply));
             }
             case PrepareUpdate prepare -> updates.prepareUpdate(prepare, reply);
-            case ConfigureStream update ->
-                updates.submitUpdate(update, result -> {
-                    if (result instanceof Layout layout && update.needsManifest()) {
-                        audit.logChange();
-                        streamRequests.awaitDelivery(layout, update.requestToken(), reply);
-                    } else {
-                        reply.accept(result);
-                    }
-                });
+            case CheckPartitionChange check -> {
+                Validation.checkStreamName(check.name());
+                runAfterBarrier(reply, () -> partitionChanges.checkChange(check, reply));
+            }
+            case ConfigureStream update
+            when update.topic().hasPartitions() ->
+                runAfterBarrier(
+                        reply,
+                        () -> partitionChanges.checkUpdate(
+                                update, Replies.continueOnSuccess(reply, () -> configureStream(update, audit, reply))));
+            case ConfigureStream update -> configureStream(update, audit, reply);
             case TruncateStream truncate -> {
                 Validation.checkStreamName(truncate.name());
                 runAfterBarrier(reply, () -> truncateStream(truncate, audit, reply));
@@ -316,6 +321,17 @@ final class Leader {
                         && state.getView().pendingRestore() != null
                 ? Failure.of(ClusterView.PendingRestore.createRefusal())
                 : result;
+    }
+
+    private void configureStream(ConfigureStream update, AuditLog audit, Consumer<Message> reply) {
+        updates.submitUpdate(update, result -> {
+            if (result instanceof Layout layout && update.needsManifest()) {
+                audit.logChange();
+                streamRequests.awaitDelivery(layout, update.requestToken(), reply);
+            } else {
+                reply.accept(result);
+            }
+        });
     }
 
     /** The change is no command, so only its completion enters the request history. */

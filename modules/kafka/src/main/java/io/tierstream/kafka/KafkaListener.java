@@ -9,6 +9,8 @@ import io.tierstream.kafka.group.GroupRequests;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.netty.NettyServer;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.protocol.runtime.ServiceRegistry;
 import io.tierstream.protocolserver.security.EdgeSecurity;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,6 +34,7 @@ public final class KafkaListener {
             KafkaConfig config,
             Function<String, EventLoop> loopFactory,
             NettyServer server,
+            ServiceRegistry registry,
             EdgeSecurity security,
             Executor decoders,
             ReadMemory readMemory)
@@ -41,6 +44,8 @@ public final class KafkaListener {
             loops.add(new KafkaLoop(config, loopFactory.apply("kafka-" + index), decoders, readMemory, heap));
         }
         var groups = new GroupRequests(loops.getFirst());
+        var usage = new TopicUsageService(List.copyOf(loops), groups);
+        registry.register(Service.TOPIC_USAGE, loops.getFirst().getEventLoop(), _ -> usage);
         server.listenEdge(
                 config.listenHost(),
                 config.self().kafkaPort(),

@@ -241,10 +241,10 @@ public final class NodeProcess implements AutoCloseable {
                                 Math.min(Runtime.getRuntime().availableProcessors(), 2 * httpConfig.loopCount())),
                         readMemory);
             }
-            if (self.kafkaPort() > 0) {
-                kafkaListener = openKafkaListener(self, runtime, server, readMemory);
-            }
             ServiceRegistry registry = security.protectServer(server);
+            if (self.kafkaPort() > 0) {
+                kafkaListener = openKafkaListener(self, runtime, server, registry, readMemory);
+            }
             if (config.hasRole(Role.STORE)) {
                 icebergService = createIcebergService(self, runtime, registry);
             }
@@ -297,7 +297,8 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     private KafkaListener openKafkaListener(
-            NodeInfo self, NettyRuntime runtime, NettyServer server, ReadMemory readMemory) throws IOException {
+            NodeInfo self, NettyRuntime runtime, NettyServer server, ServiceRegistry registry, ReadMemory readMemory)
+            throws IOException {
         var kafkaConfig = new KafkaConfig(
                 self,
                 config.getValue(Settings.LISTEN_HOST),
@@ -307,6 +308,7 @@ public final class NodeProcess implements AutoCloseable {
                 kafkaConfig,
                 runtime::createLoop,
                 server,
+                registry,
                 security.createEdgeSecurity(),
                 createDecoders("kafka", kafkaConfig.loopCount()),
                 readMemory);

@@ -120,6 +120,7 @@ class AccessMatrixTest {
     private static final Set<String> STREAM_ADMIN = Set.of(
             "CreateStream",
             "PrepareUpdate",
+            "CheckPartitionChange",
             "ConfigureStream",
             "ScaleStream",
             "FlushStream",

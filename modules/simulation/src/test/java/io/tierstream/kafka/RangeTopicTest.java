@@ -139,8 +139,8 @@ class RangeTopicTest {
         appendWhileScaling();
         SimulatedConsumer running = createConsumer(0, 0);
         long oldEndOffset = running.readAll().lastKey() + 1;
-        listeners.awaitResult(
-                listeners.admin.updateStream(TOPIC, NO_UPDATE, TopicOptions.ofBoundaries(List.of(Bytes.ofUtf8("5")))));
+        listeners.awaitResult(listeners.admin.updateStream(
+                TOPIC, NO_UPDATE, TopicOptions.ofBoundaries(List.of(Bytes.ofUtf8("5"), Bytes.ofUtf8("8")))));
         listeners.world.runFor(Duration.ofSeconds(3));
         running.fetchRecords(oldEndOffset);
         running.fetchRecords(oldEndOffset);
@@ -152,7 +152,8 @@ class RangeTopicTest {
         assertThat(createConsumer(1, 0).readAll()).isEqualTo(first);
         long middleOffset = List.copyOf(first.keySet()).get(first.size() / 4);
         assertThat(createConsumer(2, 0).readToEnd(middleOffset)).isEqualTo(first.tailMap(middleOffset));
-        assertKeyOrder(createConsumer(1, 1).readAll().values(), 5, 10);
+        assertKeyOrder(createConsumer(1, 1).readAll().values(), 5, 8);
+        assertKeyOrder(createConsumer(1, 2).readAll().values(), 8, 10);
     }
 
     @ParameterizedTest
@@ -257,8 +258,8 @@ class RangeTopicTest {
     void resumedSearchFindsAnEventThatWasAcknowledgedAfterItBegan() {
         appendEvents(10, 5000, _ -> "7");
         listeners.awaitResult(listeners.admin.flushStream(TOPIC));
-        listeners.awaitResult(
-                listeners.admin.updateStream(TOPIC, NO_UPDATE, TopicOptions.ofBoundaries(List.of(Bytes.ofUtf8("7")))));
+        listeners.awaitResult(listeners.admin.updateStream(
+                TOPIC, NO_UPDATE, TopicOptions.ofBoundaries(List.of(Bytes.ofUtf8("7"), Bytes.ofUtf8("8")))));
         listeners.cluster.getNodes().forEach(SimulatedNode::restart); // Empties the caches.
         listeners.world.runFor(Duration.ofSeconds(20));
         SimulatedConsumer consumer = createConsumer(0, 0);

@@ -4,8 +4,13 @@ import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tierstream.client.StreamUpdate;
+import io.tierstream.client.kafka.CommittedOffset;
+import io.tierstream.client.kafka.GroupTables;
+import io.tierstream.client.kafka.TableCodec;
 import io.tierstream.kafka.admin.RecordDeletions;
 import io.tierstream.kafka.context.ClientKind;
 import io.tierstream.kafka.context.LeaderEpochs;
@@ -13,14 +18,15 @@ import io.tierstream.kafka.group.CommittedOffsets;
 import io.tierstream.kafka.group.GroupCoordinator;
 import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.TableMessage.TableEntry;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.StreamConfig;
-import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.protocol.rpc.ChangeGuard;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -136,11 +142,83 @@ class RenumberedOffsetsTest {
 
     @Test
     void removedPartitionsHaveNoCommits() {
+        long streamId = getLayout().stream().streamId();
+        TableEntry removed = TableCodec.encode(
+                GroupTables.formatKey(TOPIC, 3),
+                CommittedOffset.class,
+                new CommittedOffset(TOPIC, 3, streamId, 0, 0, ""));
+        listeners.awaitResult(listeners.callListener(
+                0,
+                context -> new GroupCoordinator(context)
+                        .useGroup("readers", group -> group.storeOffsets(context, List.of(removed)))));
         commitOffset(TOPIC, 2, 0);
-        setBoundaries("5");
 
-        assertThat(fetchCommits(TOPIC, null)).containsOnlyKeys(0, 1);
-        assertThat(commitOffset(TOPIC, 2, 0)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        assertThat(fetchCommits(TOPIC, null)).containsOnlyKeys(2);
+        assertThat(commitOffset(TOPIC, 3, 0)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    }
+
+    @Test
+    void fewerPartitionsAreRefusedWithoutAChange() {
+        listeners.awaitResult(listeners.admin.updateStream(
+                TOPIC,
+                new StreamUpdate(null, null, null),
+                TopicOptions.DEFAULT.withPrefixTopics(List.of(new PrefixTopic(PREFIX_TOPIC, Bytes.ofUtf8("eu/"))))));
+        setBoundaries("3", "eu/5");
+        Layout before = getLayout();
+
+        assertThatThrownBy(() -> setBoundaries("5"))
+                .hasMessageContaining("topic='topic' has 3 partitions, and cannot get fewer");
+        assertThatThrownBy(() -> setBoundaries("4", "5"))
+                .hasMessageContaining("topic='topic.eu' has 2 partitions, and cannot get fewer");
+        ConfigureStream unchecked = new ConfigureStream(
+                1,
+                TOPIC,
+                before.stream().streamId(),
+                before.stream().configVersion(),
+                null,
+                null,
+                null,
+                null,
+                null,
+                List.of(),
+                null,
+                TopicOptions.ofPartitionCount(1));
+        assertThatThrownBy(() -> listeners.awaitResult(listeners.client.callController(unchecked, Layout.class)))
+                .as("the request of a client of feature level 4")
+                .hasMessageContaining("cannot get fewer");
+        assertThat(getLayout()).isEqualTo(before);
+    }
+
+    @Test
+    void partitionsChangeOnlyOnceTheDeletedRecordsAreTruncated() {
+        appendBatch(80);
+        deleteRecords(0, 30);
+        listeners.world.runFor(Duration.ofSeconds(1));
+        appendBatch(8);
+
+        String refusal = catchThrowable(() -> setBoundaries("3", "7")).getMessage();
+        assertThat(refusal).contains("DeleteRecords", "tierstream stream truncate topic --before ");
+        Instant time = Instant.parse(refusal.replaceAll(".*--before (.*)`", "$1"));
+        listeners.awaitResult(listeners.admin.truncateStream(TOPIC, time));
+        setBoundaries("3", "7");
+        assertThat(createConsumer(0).readAll().values()).containsExactly("80", "81", "82");
+    }
+
+    @Test
+    void deletionSurvivesARestoreWithoutAFlush() {
+        listeners.awaitResult(listeners.admin.scaleStream(TOPIC, List.of(Bytes.ofUtf8("1")), List.of()));
+        appendBatch(80);
+        appendBatch(80);
+        List<String> values = List.copyOf(createConsumer(0).readAll().values());
+        deleteRecords(0, 45);
+        listeners = listeners.replaceCluster();
+        listeners.awaitResult(listeners.admin.restoreCluster());
+
+        assertThat(createConsumer(0).readAll().values()).containsExactlyElementsOf(values.subList(45, values.size()));
+    }
+
+    private Layout getLayout() {
+        return listeners.awaitResult(listeners.admin.getLayout(TOPIC));
     }
 
     @ParameterizedTest
@@ -187,24 +265,12 @@ class RenumberedOffsetsTest {
         listeners.awaitResult(listeners.admin.restoreCluster());
     }
 
-    /** Sends the request of a client of feature level 4, which checks neither the count nor the topic's use. */
+    /** The simulated nodes have no Kafka listeners, so the change is admitted despite commits, as it was at feature level 4. */
     private void setBoundaries(String... keys) {
-        StreamInfo stream = listeners.awaitResult(listeners.admin.getLayout(TOPIC)).stream();
-        var request = new ConfigureStream(
-                listeners.client.getLoop().getRandom().nextLong(),
+        listeners.awaitResult(listeners.admin.updateStream(
                 TOPIC,
-                stream.streamId(),
-                stream.configVersion(),
-                null,
-                null,
-                null,
-                null,
-                null,
-                List.of(),
-                null,
-                TopicOptions.ofBoundaries(Stream.of(keys).map(Bytes::ofUtf8).toList()));
-        listeners.awaitResult(listeners.client.callController(request, Layout.class));
-        listeners.world.runFor(Duration.ofSeconds(3));
+                new StreamUpdate(null, null, null),
+                TopicOptions.ofBoundaries(Stream.of(keys).map(Bytes::ofUtf8).toList())));
     }
 
     private void setFeatureLevel(int level) {

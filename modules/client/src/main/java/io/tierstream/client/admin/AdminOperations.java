@@ -44,6 +44,7 @@ import io.tierstream.protocol.message.SegmentMessage.FlushStream;
 import io.tierstream.protocol.message.SegmentMessage.GetStreamTotals;
 import io.tierstream.protocol.message.SegmentMessage.ListChunks;
 import io.tierstream.protocol.message.SegmentMessage.StreamTotals;
+import io.tierstream.protocol.message.TopicMessage.CheckPartitionChange;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
@@ -136,7 +137,11 @@ public final class AdminOperations {
         StreamInfo stream = layout.stream();
         Routing routing = stream.config().routing();
         TopicOptions divided = change.topic().divideSegments(routing, layout.segments());
-        return scaleSegments(stream, divided.computeBoundaries(routing), List.of())
+        return checkPartitionChange(stream, divided)
+                .thenCompose(ignored -> {
+                    guard.checkCaller();
+                    return scaleSegments(stream, divided.computeBoundaries(routing), List.of());
+                })
                 .thenCompose(ignored -> cluster.callController(
                         new StreamChange(change.update(), divided).createRequest(createToken(), stream), Layout.class))
                 .thenCompose(changed -> LayoutParts.split(changed.segments())
@@ -148,6 +153,24 @@ public final class AdminOperations {
                                         .toList())))
                 .thenCompose(ignored -> getLayout(stream.name()))
                 .thenCompose(moved -> awaitManifests(moved).thenApply(ignored -> moved));
+    }
+
+    /** Fails if the controller would refuse the partitions of {@code topic}. It waits while Kafka clients may be reconnecting. */
+    public CompletableFuture<?> checkPartitionChange(StreamInfo stream, TopicOptions topic) {
+        var request = new CheckPartitionChange(
+                stream.name(),
+                stream.streamId(),
+                topic.computeBoundaries(stream.config().routing()));
+        return cluster.callController(request, Success.class).exceptionally(error -> {
+            TierstreamException cause = Failures.unwrapError(error);
+            throw cause.getCode() != ErrorCode.UNSUPPORTED_VERSION
+                    ? cause
+                    : new TierstreamException(
+                            cause.getCode(),
+                            "the partitions of stream='%s' can change only once every node is upgraded: %s"
+                                    .formatted(stream.name(), cause.getMessage()),
+                            cause);
+        });
     }
 
     private CompletableFuture<Layout> scaleSegments(
@@ -207,7 +230,11 @@ public final class AdminOperations {
     /** Raises the start offsets of partitions, and truncates the stream as far as all its partitions have been deleted. */
     public CompletableFuture<Layout> deleteRecords(StreamInfo stream, List<Topic.Deletion> deletions) {
         var topic = new TopicOptions(List.of(), 0, List.of(), List.of(), deletions);
-        return applyChangeToStream(stream.name(), stream.streamId(), new StreamChange(topic))
+        // A restore that lost an earlier event would change the rank at which a key range's deletion ends.
+        CompletableFuture<?> flushed =
+                stream.config().isPartitioned() ? CompletableFuture.completedFuture(null) : flushStream(stream.name());
+        return flushed.thenCompose(
+                        ignored -> applyChangeToStream(stream.name(), stream.streamId(), new StreamChange(topic)))
                 .thenCompose(layout -> truncateDeletedRecords(layout).thenApply(ignored -> layout));
     }
 

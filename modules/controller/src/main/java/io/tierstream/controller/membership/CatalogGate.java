@@ -12,6 +12,7 @@ import io.tierstream.protocol.message.FenceMessage.Phase;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.RetentionMessage.DeleteStream;
 import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
+import io.tierstream.protocol.message.TopicMessage.CheckPartitionChange;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ProblemCode;
 
@@ -53,7 +54,7 @@ public final class CatalogGate {
         return switch (request) {
             case GetLayout _, GetCurrentLayout _, ListStreams _ -> true;
             case CreateStream _, ScaleStream _, PrepareUpdate _, ConfigureStream _ -> true;
-            case TruncateStream _, DeleteStream _ -> true;
+            case TruncateStream _, DeleteStream _, CheckPartitionChange _ -> true;
             default -> false;
         };
     }

@@ -83,7 +83,7 @@ public record MetadataRequests(TokenContext context) {
                 ? new AdminOperations(context.getCluster())
                         .listStreams()
                         .thenCompose(streams -> Futures.collectResults(streams.stream()
-                                .flatMap(TopicIds::listTopics)
+                                .flatMap(stream -> stream.listTopics().stream())
                                 .map(stream -> describeStream(stream, brokers, withEpochs))
                                 .toList()))
                 : describeRequestedTopics(request, brokers, withEpochs);

@@ -7,7 +7,6 @@ import io.tierstream.protocol.model.StreamInfo;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 
 /** The ids by which Kafka clients tell a topic from an earlier one with its name. */
@@ -21,18 +20,12 @@ final class TopicIds {
         return new Uuid(stream.streamId(), stream.nonce() + topicNumber);
     }
 
-    /** Returns {@code stream} and its prefix topics. */
-    static Stream<StreamInfo> listTopics(StreamInfo stream) {
-        return Stream.concat(
-                Stream.of(stream), stream.getTopic().prefixTopics().stream().map(stream::asPrefixTopic));
-    }
-
     /** Returns the topics that the context's token may list. */
     static CompletableFuture<Map<Uuid, StreamInfo>> listStreams(TokenContext context) {
         return new AdminOperations(context.getCluster())
                 .listStreams()
                 .thenApply(streams -> streams.stream()
-                        .flatMap(TopicIds::listTopics)
+                        .flatMap(stream -> stream.listTopics().stream())
                         .collect(Collectors.toMap(TopicIds::getId, stream -> stream)));
     }
 }

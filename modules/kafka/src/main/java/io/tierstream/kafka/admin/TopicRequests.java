@@ -114,7 +114,13 @@ public record TopicRequests(TokenContext context) {
             String name, boolean validateOnly, ChangeGuard guard, Function<Layout, StreamChange> planner) {
         var admin = new AdminOperations(context.getCluster(), guard);
         return validateOnly
-                ? admin.getLayout(name).thenApply(planner).thenRun(() -> checkAdminRight(name))
+                ? admin.getLayout(name).thenCompose(layout -> {
+                    TopicOptions topic = planner.apply(layout).topic();
+                    checkAdminRight(name);
+                    return topic.hasPartitions()
+                            ? admin.checkPartitionChange(layout.stream(), topic).thenApply(_ -> layout)
+                            : completedFuture(layout);
+                })
                 : admin.updateStream(name, planner);
     }
 

@@ -24,6 +24,7 @@ import io.tierstream.kafka.context.KafkaLoop;
 import io.tierstream.kafka.context.LeaderEpochs;
 import io.tierstream.kafka.context.ListenerHeap;
 import io.tierstream.kafka.context.TokenContext;
+import io.tierstream.kafka.context.TopicConnections;
 import io.tierstream.kafka.fetch.FetchSession;
 import io.tierstream.kafka.fetch.FetchedBatch;
 import io.tierstream.kafka.fetch.OffsetQueries;
@@ -61,6 +62,7 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -121,6 +123,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private final SaslExchange sasl;
     private final GroupRequests groups;
     private final ProducePipeline pipeline;
+    private final TopicConnections.Entry usedTopics;
     private final Deque<ByteBuf> frames = new ArrayDeque<>();
 
     /**
@@ -192,6 +195,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     public KafkaConnection(KafkaLoop loop, Channel channel, EdgeSecurity security, GroupRequests groups) {
         this.loop = loop;
         this.pipeline = new ProducePipeline(loop.getEventLoop().getRandom());
+        this.usedTopics = loop.getTopicConnections().createEntry();
         this.channel = channel;
         this.security = security;
         this.sasl = new SaslExchange(security);
@@ -238,6 +242,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         pipeline.close();
+        usedTopics.close();
         if (fetchSession != null) {
             fetchSession.close();
         }
@@ -542,7 +547,13 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
             case SaslHandshakeRequestData data -> completedFuture(sasl.selectMechanism(data, header.apiVersion()));
             case SaslAuthenticateRequestData data -> completedFuture(sasl.authenticate(data));
             case ProduceRequestData data -> applyProduceTimeout(data, startProduce(data, frame));
-            case FetchRequestData data -> getFetchSession().fetchRecords(data, clientKind);
+            case FetchRequestData data -> {
+                CompletableFuture<FetchResponseData> response =
+                        getFetchSession().fetchRecords(data, clientKind);
+                TokenContext context = getTokenContext();
+                data.topics().forEach(topic -> usedTopics.recordFetch(context, topic.topic()));
+                yield response;
+            }
             case ListOffsetsRequestData data -> new OffsetQueries(getTokenContext()).listOffsets(data, clientKind);
             case OffsetForLeaderEpochRequestData data -> LeaderEpochs.findEndOffsets(getTokenContext(), data);
             case InitProducerIdRequestData data ->
@@ -599,6 +610,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         hasUnacknowledgedProducer |= !producerExpectsResponses;
         // With acks=0, the admission waits for the lease.
         var produce = createProduceRequests(producerExpectsResponses ? getSession() : getAuthenticatedSession());
+        request.topicData().forEach(topic -> usedTopics.recordProduce(produce.context(), topic.name()));
         ChangeGuard guard = createGuard();
         // Batches with acks=0 have queues of their own, which could otherwise reorder the connection's records.
         CompletableFuture<CompletableFuture<@Nullable ApiMessage>> dispatch = acksChanged

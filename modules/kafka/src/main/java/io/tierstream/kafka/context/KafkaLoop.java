@@ -43,6 +43,7 @@ public final class KafkaLoop {
     private final ListenerHeap heap;
     private final OperationQueue tableReads;
     private final PauseDetector pauses;
+    private final TopicConnections topicConnections;
     private final IdleConnectionLimiter idleConnections;
     private final Map<Long, TokenContext> contextsByToken = new HashMap<>();
     private final Set<CursorOwner> fetchSessions = new LinkedHashSet<>();
@@ -59,6 +60,7 @@ public final class KafkaLoop {
         this.heap = heap;
         this.tableReads = new OperationQueue(loop, Errors.COORDINATOR_LOAD_IN_PROGRESS);
         this.pauses = new PauseDetector(loop);
+        this.topicConnections = new TopicConnections(loop);
         this.idleConnections = IdleConnectionLimiter.createForListener(loop, config.loopCount());
         loop.execute(this::evictIdleState);
         loop.execute(this::dropStalledCursors);
@@ -74,6 +76,10 @@ public final class KafkaLoop {
 
     public PauseDetector getPauses() {
         return pauses;
+    }
+
+    public TopicConnections getTopicConnections() {
+        return topicConnections;
     }
 
     public void recordProducedEvents(int eventCount) {

@@ -20,6 +20,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.runtime.Completions;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -300,6 +301,17 @@ public final class GroupCoordinator {
 
     CompletableFuture<Table> fetchTable(TokenContext requester, String groupId) {
         return TableHandle.fetchTable(requester.getCluster(), CONTAINER_ID, TABLE_PREFIX + groupId);
+    }
+
+    /** Counts the members of the loaded groups that subscribe to one of {@code topics}. A running member keeps its group loaded. */
+    int countMembers(Set<String> topics) {
+        return groups.values().stream()
+                .filter(group -> group.state() == Future.State.SUCCESS)
+                .map(group -> group.resultNow().membership.createSnapshot())
+                .filter(snapshot -> !Collections.disjoint(
+                        ConsumerMetadata.countAssignedPartitions(snapshot).keySet(), topics))
+                .mapToInt(snapshot -> snapshot.members().size())
+                .sum();
     }
 
     /** Lists the stored groups that this node coordinates. */

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -86,6 +87,13 @@ public final class GroupRequests {
                         loop.getEventLoop())
                 .exceptionally(error -> createErrorResponse(
                         request, KafkaErrors.convertGroupError(error).exception()));
+    }
+
+    /** Returns the members of this node's groups that subscribe to one of {@code topics}. Confined to the loop. */
+    public int countMembers(Set<String> topics) {
+        return coordinatorsByPrincipal.values().stream()
+                .mapToInt(coordinator -> coordinator.countMembers(topics))
+                .sum();
     }
 
     /** kafka-python decodes the operations that it has requested before it checks the error, and fails on "omitted". */

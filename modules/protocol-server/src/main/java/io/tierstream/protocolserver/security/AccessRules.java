@@ -23,6 +23,7 @@ import io.tierstream.protocol.message.RetentionMessage;
 import io.tierstream.protocol.message.SecurityMessage;
 import io.tierstream.protocol.message.SegmentMessage;
 import io.tierstream.protocol.message.TableMessage;
+import io.tierstream.protocol.message.TopicMessage;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.ArrayList;
@@ -47,6 +48,8 @@ public final class AccessRules {
             DeadlineMessage.ClockReading.class,
             JournalMessage.class,
             FenceMessage.class,
+            TopicMessage.GetTopicUsage.class,
+            TopicMessage.TopicUsage.class,
             FingerprintMessage.FoundFingerprints.class,
             FingerprintMessage.ListedFingerprints.class,
             FingerprintMessage.RebuildWriterEntries.class,
@@ -298,6 +301,7 @@ public final class AccessRules {
         allow(ControllerMessage.CreateStream.class, (message, access) -> access.checkStream(ADMIN, message.name()));
         allow(ControllerMessage.PrepareUpdate.class, (message, access) -> access.checkStream(ADMIN, message.name()));
         allow(ControllerMessage.ConfigureStream.class, (message, access) -> access.checkStream(ADMIN, message.name()));
+        allow(TopicMessage.CheckPartitionChange.class, (message, access) -> access.checkStream(ADMIN, message.name()));
         allow(ControllerMessage.ScaleStream.class, (message, access) -> access.checkStream(ADMIN, message.name()));
         allow(RetentionMessage.TruncateStream.class, (message, access) -> access.checkStream(ADMIN, message.name()));
         allow(RetentionMessage.DeleteStream.class, (message, access) -> access.checkStream(ADMIN, message.name()));

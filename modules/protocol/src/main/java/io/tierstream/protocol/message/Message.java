@@ -7,7 +7,7 @@ import io.tierstream.protocol.schema.TypeId;
 /**
  * A wire message, encoded by {@code RecordCodec}. Type ids: 1-9 here and deadlines, 10-19 append, 20-39 read, 40-69 journal, 70-99
  * segment administration, 100-159 controller, 160-189 reader groups, 190-199 partitions and tables, 200-229 retention and restore, 240-259 security,
- * 280-289 clocks, 340-359 Iceberg tables, 940-959 fingerprints, 1380-1389 latest events.
+ * 280-289 clocks, 340-359 Iceberg tables, 940-959 fingerprints, 1380-1389 latest events, 1420-1429 topics.
  */
 public sealed interface Message
         permits Message.Request,
@@ -28,6 +28,7 @@ public sealed interface Message
                 RestoreMessage,
                 PartitionMessage,
                 TableMessage,
+                TopicMessage,
                 IcebergMessage,
                 FenceMessage,
                 MetricsMessage,

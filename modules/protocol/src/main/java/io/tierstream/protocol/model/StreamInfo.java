@@ -1,7 +1,9 @@
 package io.tierstream.protocol.model;
 
 import io.tierstream.protocol.schema.Since;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,12 @@ public record StreamInfo(
     /** Returns how Kafka clients see a prefix topic of this stream: with its name in place of the stream's. */
     public StreamInfo asPrefixTopic(PrefixTopic topic) {
         return new StreamInfo(streamId, topic.name(), config, configVersion, nonce, storedTopic);
+    }
+
+    /** Returns this stream and its prefix topics. */
+    public List<StreamInfo> listTopics() {
+        return Stream.concat(Stream.of(this), getTopic().prefixTopics().stream().map(this::asPrefixTopic))
+                .toList();
     }
 
     /** Returns null unless this is a result of {@link #asPrefixTopic}. */

@@ -22,6 +22,9 @@ public record Service(Kind kind, int id) {
     /** Answers for the Iceberg tables. Served by every store node, of which only one accepts requests at a time. */
     public static final Service ICEBERG = new Service(Kind.ICEBERG, 0);
 
+    /** Tells the controller who uses a topic. Served by every node with a Kafka listener. */
+    public static final Service TOPIC_USAGE = new Service(Kind.TOPIC_USAGE, 0);
+
     /** Encoded by ordinal: add constants only at the end. */
     public enum Kind {
         CONTROLLER,
@@ -37,7 +40,8 @@ public record Service(Kind kind, int id) {
         FORWARDED_CONTROLLER,
         ICEBERG,
         /** Served by every node, which passes the connection on to the {@link #ICEBERG} service of another. */
-        FORWARDED_ICEBERG;
+        FORWARDED_ICEBERG,
+        TOPIC_USAGE;
 
         public boolean isOpenToClients() {
             return this == CONTROLLER || this == HISTORY || this == CONTAINER || this == ICEBERG || isForwarded();

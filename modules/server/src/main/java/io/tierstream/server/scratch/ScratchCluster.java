@@ -118,6 +118,7 @@ public final class ScratchCluster {
                             new KafkaConfig(spec.self(), HOST, 1, 0),
                             resources.loopFactory(),
                             server,
+                            server,
                             EdgeSecurity.DISABLED,
                             resources.workers(),
                             new ReadMemory(MEMORY_BYTES))::onViewChanged;

@@ -2,6 +2,7 @@ package io.tierstream.simulation.workload;
 
 import io.tierstream.client.StreamDescription;
 import io.tierstream.client.StreamUpdate;
+import io.tierstream.client.admin.StreamChange;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.ControllerMessage.ScaleStream;
 import io.tierstream.protocol.model.Bytes;
@@ -15,6 +16,7 @@ import io.tierstream.simulation.workload.TestStream.Phase;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Creates the stream, and then splits, merges, flushes and reconfigures it, one operation at a time. */
 final class AdminActor implements Actor {
@@ -73,9 +75,12 @@ final class AdminActor implements Actor {
                         _ -> {});
             case PARTITION -> {
                 stream.topicDense = false;
+                TopicOptions topic = chooseTopic();
                 awaitResult(
                         client,
-                        client.admin().updateStream(stream.name, new StreamUpdate(null, null, null), chooseTopic()),
+                        client.admin()
+                                .updateStream(
+                                        stream.name, layout -> new StreamChange(keepPartitionCount(topic, layout))),
                         _ -> {});
             }
             case FLUSH -> flushStream(client);
@@ -110,6 +115,19 @@ final class AdminActor implements Actor {
         return stream.config.routing() == Routing.HASHED
                 ? TopicOptions.ofPartitionCount(choices.chooseInt(1, 3))
                 : TopicOptions.ofBoundaries(chooseSplitKeys(0.05));
+    }
+
+    /** A topic never gets fewer partitions, so a choice of fewer adds to the present ones. */
+    private static TopicOptions keepPartitionCount(TopicOptions chosen, Layout layout) {
+        List<Bytes> boundaries = layout.stream().getTopic().boundaries();
+        if (!chosen.hasPartitions()
+                || chosen.computeBoundaries(layout.stream().config().routing()).size() >= boundaries.size()) {
+            return chosen;
+        }
+        return chosen.partitionCount() > 0
+                ? TopicOptions.ofPartitionCount(boundaries.size() + 1 + chosen.partitionCount())
+                : TopicOptions.ofBoundaries(Stream.concat(boundaries.stream(), chosen.boundaryKeys().stream())
+                        .toList());
     }
 
     private List<Bytes> chooseSplitKeys(double probability) {
