@@ -25,6 +25,7 @@ import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.protocol.rpc.ChangeGuard;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -215,6 +216,62 @@ class RenumberedOffsetsTest {
         listeners.awaitResult(listeners.admin.restoreCluster());
 
         assertThat(createConsumer(0).readAll().values()).containsExactlyElementsOf(values.subList(45, values.size()));
+    }
+
+    @Test
+    void restoreWithMissingSuccessorsKeepsTheOffsetsFromAfterAnEarlierChange() {
+        setBoundaries("3", "7");
+        appendBatch(80);
+        NavigableMap<Long, String> before = createConsumer(0).readAll();
+        int containerId = getLayout().segments().getFirst().containerId();
+        String neighborName = IntStream.range(0, 100)
+                .mapToObj(index -> listeners.awaitResult(
+                        listeners.admin.createStream("other-" + index, StreamConfig.DEFAULT, List.of())))
+                .filter(layout -> layout.segments().getFirst().containerId() == containerId)
+                .findFirst()
+                .orElseThrow()
+                .stream()
+                .name();
+        listeners.world.runFor(Duration.ofSeconds(5));
+        appendBatch(80);
+        listeners.awaitResult(listeners.admin.flushStream(TOPIC));
+        listeners.awaitResult(listeners.admin.scaleStream(
+                TOPIC,
+                IntStream.range(0, 10)
+                        .mapToObj(index -> Bytes.ofUtf8("1" + index))
+                        .toList(),
+                List.of()));
+        listeners.awaitResult(listeners.admin.flushStream(neighborName)); // Writes the manifest of one container.
+        listeners = listeners.replaceCluster();
+        listeners.awaitResult(listeners.admin.restoreCluster());
+
+        assertThat(createConsumer(0).readAll()).hasSize(60).containsAllEntriesOf(before);
+    }
+
+    @Test
+    void offsetsAreExactAsDoublesAfterSeveralRestores() {
+        for (int restoreCount = 0; restoreCount < 4; restoreCount++) {
+            appendBatch(8);
+            restoreCluster();
+        }
+        appendBatch(8);
+
+        NavigableMap<Long, String> records = createConsumer(0).readAll();
+        assertThat(records).hasSize(15);
+        assertThat(records.lastKey()).isLessThan(1L << 53);
+    }
+
+    /** A rate-limited Spark query plans ranges of a fixed number of offsets, and ignores the position that a fetch returns. */
+    @Test
+    @ExpectedFailure(bug = "offset-jump-stalls-spark", message = "offsets that the restore has skipped")
+    void readerOfFixedRangesPassesARestoreThatLostNothing() {
+        appendBatch(80);
+        long endOffset = createConsumer(0).listOffset(LATEST_TIMESTAMP);
+        restoreCluster();
+
+        assertThat(createConsumer(0).listOffset(LATEST_TIMESTAMP) - endOffset)
+                .as("the offsets that the restore has skipped")
+                .isLessThan(10_000);
     }
 
     private Layout getLayout() {

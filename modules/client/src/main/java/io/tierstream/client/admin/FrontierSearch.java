@@ -50,6 +50,7 @@ final class FrontierSearch {
     /** For each successor that has no tail, a time that follows its parents' events and precedes its own. */
     private final Map<Long, Long> startTimesByMissingId = new HashMap<>();
 
+    private final Map<Long, Long> parentOriginsByMissingId = new HashMap<>();
     private final NavigableMap<Long, List<SegmentPosition>> earlierEndsByGeneration = new TreeMap<>();
     private long operationCount;
 
@@ -148,11 +149,19 @@ final class FrontierSearch {
                 + 1;
     }
 
-    /** Returns the least {@link TopicCounts#getOrigin} of the frontier. For a missing segment, that of any ancestor stands in. */
+    /** Returns the least {@link TopicCounts#getOrigin} of the frontier. A missing segment has at least that of its parents. */
     long findOldestOrigin() {
-        Stream<SegmentTail> candidates = getMissingSegments().isEmpty()
-                ? frontier.values().stream().map(segment -> tails.get(segment.segmentId()))
-                : tails.values().stream();
+        long fallbackOrigin = findLeastOrigin(tails.values().stream()); // The parents of the start are unknown.
+        return frontier.values().stream()
+                .map(SegmentInfo::segmentId)
+                .mapToLong(id -> tails.containsKey(id)
+                        ? TopicCounts.getOrigin(tails.get(id).topicCounts())
+                        : parentOriginsByMissingId.getOrDefault(id, fallbackOrigin))
+                .min()
+                .orElseThrow();
+    }
+
+    private static long findLeastOrigin(Stream<SegmentTail> candidates) {
         return candidates
                 .mapToLong(tail -> TopicCounts.getOrigin(tail.topicCounts()))
                 .min()
@@ -257,14 +266,17 @@ final class FrontierSearch {
         }
         for (SegmentInfo successor : successors) {
             if (!tails.containsKey(successor.segmentId())) {
+                List<SegmentTail> parentTails = parents.stream()
+                        .filter(parent -> parent.range().overlaps(successor.range()))
+                        .map(parent -> Objects.requireNonNull(tails.get(parent.segmentId())))
+                        .toList();
                 startTimesByMissingId.put(
                         successor.segmentId(),
-                        parents.stream()
-                                .filter(parent -> parent.range().overlaps(successor.range()))
-                                .mapToLong(parent -> Objects.requireNonNull(tails.get(parent.segmentId()))
-                                        .lastAppendTimeMicros())
+                        parentTails.stream()
+                                .mapToLong(SegmentTail::lastAppendTimeMicros)
                                 .max()
                                 .orElseThrow());
+                parentOriginsByMissingId.put(successor.segmentId(), findLeastOrigin(parentTails.stream()));
             }
         }
     }

@@ -223,7 +223,8 @@ final class RestoreOperation {
         long lossMicros = Math.min(completeBeforeMicros - MAX_CLOCK_SKEW_MICROS, search.computeEndTime());
         return stream.withSettings(
                 stream.config(),
-                stream.getTopic().withRestore(generation, clusterId, lossMicros, search.findOldestOrigin()));
+                stream.getTopic()
+                        .withRestore(stream.streamId(), generation, clusterId, lossMicros, search.findOldestOrigin()));
     }
 
     /** The groups' manifest can be older than an earlier restore, whose rewind is then repeated first. */

@@ -33,6 +33,7 @@ public record Topic(
     /** The distance between origins. A numbering has the half on each side, since earlier segments are counted backwards. */
     private static final long ORIGIN_INTERVAL = 1L << 48;
 
+    /** A restore of format version 4 has used the first origin of its generation. No change of the partitions reaches such an origin. */
     private static final int ORIGINS_PER_GENERATION = 16;
 
     /** That of a stream from before format version 4, whose earlier segments have no {@link TopicCounts}. */
@@ -151,7 +152,8 @@ public record Topic(
         if (originOffset / ORIGIN_INTERVAL % ORIGINS_PER_GENERATION == 0) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
-                    "the partitions of a topic can be changed at most %d times".formatted(ORIGINS_PER_GENERATION - 1));
+                    "the partitions of a topic can be changed at most %d times, and fewer after a restore"
+                            .formatted(ORIGINS_PER_GENERATION - 1));
         }
         return new Topic(
                 newBoundaries, List.of(new Numbering(originOffset, Long.MIN_VALUE)), settings, prefixTopics, List.of());
@@ -164,9 +166,9 @@ public record Topic(
      * @param oldestOriginOffset the least {@link TopicCounts#getOrigin} in the restored frontier. Later numberings have counted backwards
      *     through segments that may be lost, so they are replaced entirely.
      */
-    public Topic withRestore(long generation, String clusterId, long lossMicros, long oldestOriginOffset) {
-        long originOffset = Math.multiplyExact(generation, ORIGINS_PER_GENERATION * ORIGIN_INTERVAL)
-                + (clusterId.hashCode() & 0xFFFF) * PartitionState.SKIP_UNIT;
+    public Topic withRestore(
+            long streamId, long generation, String clusterId, long lossMicros, long oldestOriginOffset) {
+        long originOffset = computeRestoredOrigin(streamId, generation, clusterId);
         long fromMicros = numberings.stream()
                 .filter(numbering ->
                         numbering.originOffset > oldestOriginOffset || numbering.originOffset == originOffset)
@@ -182,6 +184,23 @@ public record Topic(
                 settings,
                 prefixTopics,
                 deletions);
+    }
+
+    /**
+     * Passes one origin for each generation since the last numbering, whose restores the bucket may not record, and one for an unconfirmed
+     * change of the partitions. Only 32 origins are below 2^53, beyond which JSON and JavaScript round. The low bits have the generation.
+     */
+    private long computeRestoredOrigin(long streamId, long generation, String clusterId) {
+        long lastOrigin = getLastNumbering().originOffset;
+        long lastIndex = lastOrigin / ORIGIN_INTERVAL;
+        long lastGeneration = lastOrigin % PartitionState.SKIP_UNIT != 0
+                ? lastOrigin % PartitionState.SKIP_UNIT
+                : Math.max(lastIndex / ORIGINS_PER_GENERATION, Generations.getGeneration(streamId));
+        return lastGeneration >= generation
+                ? lastOrigin
+                : Math.multiplyExact(lastIndex + 1 + generation - lastGeneration, ORIGIN_INTERVAL)
+                        + (clusterId.hashCode() & 0xFFFF) * PartitionState.SKIP_UNIT
+                        + generation;
     }
 
     /** Drops the numberings before that of {@code minOriginOffset}, and those that end by {@code expiryMicros}. */
