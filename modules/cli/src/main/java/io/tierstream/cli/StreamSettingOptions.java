@@ -80,7 +80,7 @@ final class StreamSettingOptions {
             names = "--topic-boundary",
             paramLabel = "KEY",
             description =
-                    "Start a Kafka partition of an ordered stream at KEY. Initially those of --split-at. A change gives all events new offsets. Repeatable.")
+                    "Start a Kafka partition of an ordered stream at KEY. Initially those of --split-at. A change gives all events new offsets, and needs the Kafka clients stopped. Repeatable.")
     List<Bytes> topicBoundaries = new ArrayList<>();
 
     @Option(

@@ -118,7 +118,7 @@ class KafkaRepartitionIT {
         StreamDescription before = CLUSTER.getClient().getAdmin().describeStream("used");
         try (var producer = kafka.createProducer(Map.of())) {
             producer.send(new ProducerRecord<>("used", "eu/1", "")).get();
-            assertThat(CLUSTER.getCommands().runFailingCommand(1, "stream update used --topic-boundary us/"))
+            assertThat(CLUSTER.getCommands().runFailingCommand(2, "stream update used --topic-boundary us/"))
                     .contains(
                             "producer connections: 1", "Stop its Kafka producers", "--delete-offsets", "--to-datetime");
         }

@@ -42,7 +42,7 @@ public interface Admin {
         return updateStream(name, update, TopicOptions.DEFAULT);
     }
 
-    /** Also changes the Kafka topic. With other partitions, all events get new offsets, and consumers start again. */
+    /** Also changes the Kafka topic. Other partitions give all events new offsets, so they are refused while Kafka clients or commits exist. */
     Layout updateStream(String name, StreamUpdate update, TopicOptions topic);
 
     /**

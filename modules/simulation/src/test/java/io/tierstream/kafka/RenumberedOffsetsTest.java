@@ -55,6 +55,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Commits, positions and deletions from another stream or numbering. The partitions have the keys below "3", below "6", and the rest. */
 class RenumberedOffsetsTest {
     private static final String PREFIX_TOPIC = TOPIC + ".eu";
+    private static final int FOREIGN_LEADER_EPOCH = 7;
 
     private SimulatedListeners listeners = new SimulatedListeners(1, false);
     private int eventCount;
@@ -274,6 +275,31 @@ class RenumberedOffsetsTest {
                 .isLessThan(10_000);
     }
 
+    @Test
+    void prefixTopicContinuesAfterTheDeletedRecordsOfOtherKeys() {
+        listeners.awaitResult(listeners.admin.updateStream(
+                TOPIC,
+                new StreamUpdate(null, null, null),
+                TopicOptions.DEFAULT.withPrefixTopics(List.of(new PrefixTopic(PREFIX_TOPIC, Bytes.ofUtf8("2"))))));
+        appendBatch(8);
+        commitOffset(PREFIX_TOPIC, 0, 0);
+        deleteRecords(0, 2);
+
+        assertThat(new SimulatedConsumer(listeners, 0, PREFIX_TOPIC, 0).readToEnd(0))
+                .isEqualTo(Map.of(2L, "2"));
+        assertThat(fetchCommits(PREFIX_TOPIC, List.of(0))).isEqualTo(Map.of(0, 2L));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "committed-leader-epoch-dropped", message = "the committed leader epoch")
+    void commitKeepsItsLeaderEpoch() {
+        commitOffset(TOPIC, 0, 0);
+
+        assertThat(fetchPartitions(TOPIC, List.of(0)).getFirst().committedLeaderEpoch())
+                .as("the committed leader epoch")
+                .isEqualTo(FOREIGN_LEADER_EPOCH);
+    }
+
     private Layout getLayout() {
         return listeners.awaitResult(listeners.admin.getLayout(TOPIC));
     }
@@ -381,6 +407,7 @@ class RenumberedOffsetsTest {
                         .setName(topic)
                         .setPartitions(List.of(new OffsetCommitRequestPartition()
                                 .setPartitionIndex(partition)
+                                .setCommittedLeaderEpoch(FOREIGN_LEADER_EPOCH)
                                 .setCommittedOffset(offset)))));
         return Errors.forCode(listeners
                 .awaitResult(listeners.callListener(
@@ -394,8 +421,14 @@ class RenumberedOffsetsTest {
                 .errorCode());
     }
 
-    /** Without {@code partitions}, it asks for all offsets of the group. */
     private Map<Integer, Long> fetchCommits(String topic, @Nullable List<Integer> partitions) {
+        return fetchPartitions(topic, partitions).stream()
+                .collect(Collectors.toMap(
+                        OffsetFetchResponsePartition::partitionIndex, OffsetFetchResponsePartition::committedOffset));
+    }
+
+    /** Without {@code partitions}, it asks for all offsets of the group. */
+    private List<OffsetFetchResponsePartition> fetchPartitions(String topic, @Nullable List<Integer> partitions) {
         var request = new OffsetFetchRequestData()
                 .setGroupId("readers")
                 .setTopics(
@@ -408,13 +441,10 @@ class RenumberedOffsetsTest {
                 .awaitResult(listeners.callListener(
                         0,
                         context -> new CommittedOffsets(context, new GroupCoordinator(context))
-                                .fetchOffsets(request, ClientKind.JAVA)))
+                                .fetchOffsets(request, ClientKind.OTHER)))
                 .topics()
                 .getFirst()
-                .partitions()
-                .stream()
-                .collect(Collectors.toMap(
-                        OffsetFetchResponsePartition::partitionIndex, OffsetFetchResponsePartition::committedOffset));
+                .partitions();
     }
 
     private SimulatedConsumer createConsumer(int partition) {

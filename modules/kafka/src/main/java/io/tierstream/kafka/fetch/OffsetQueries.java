@@ -104,6 +104,13 @@ public final class OffsetQueries {
         }
     }
 
+    /** Returns {@code offset} or, if that is greater and can be found now, the partition's earliest offset. */
+    public CompletableFuture<Long> raiseToStart(Layout layout, int partition, long offset) {
+        return openLog(layout, partition)
+                .findStartOffset()
+                .handle((startOffset, error) -> error == null ? Math.max(offset, startOffset) : offset);
+    }
+
     /** See {@link PartitionLog#translateOffset}. */
     public CompletableFuture<Long> translateOffset(Layout layout, int partition, long offset) {
         return layout.stream().getTopic().precedesLastNumbering(offset)
@@ -255,10 +262,21 @@ public final class OffsetQueries {
             return deletion == null
                     ? log
                     : new TrimmedLog(
-                            context, searches, log, () -> CompletableFuture.completedFuture(deletion.startOffset()));
+                            context,
+                            searches,
+                            log,
+                            () -> CompletableFuture.completedFuture(deletion.startOffset()),
+                            false);
         }
         var log = new RangeLog(context, layout, partition, searches);
-        return deletion == null ? log : new TrimmedLog(context, searches, log, () -> log.translateDeletion(deletion));
+        return deletion == null
+                ? log
+                : new TrimmedLog(
+                        context,
+                        searches,
+                        log,
+                        () -> log.translateDeletion(deletion),
+                        layout.stream().findOwnPrefixTopic() != null);
     }
 
     private CompletableFuture<Match> findOffset(Layout layout, int partition, long timestamp) {

@@ -13,9 +13,14 @@ import java.util.function.Supplier;
  * A {@link PartitionLog} without the records that DeleteRecords has removed.
  *
  * @param startSupplier returns the offset after those records, in their present numbering
+ * @param prefixTopic whether the deleted records can all have had other keys, so that a consumer before them has missed none
  */
 record TrimmedLog(
-        TokenContext context, SearchQueue searches, PartitionLog log, Supplier<CompletableFuture<Long>> startSupplier)
+        TokenContext context,
+        SearchQueue searches,
+        PartitionLog log,
+        Supplier<CompletableFuture<Long>> startSupplier,
+        boolean prefixTopic)
         implements PartitionLog {
     @Override
     public CompletableFuture<Long> findStartOffset() {
@@ -46,19 +51,21 @@ record TrimmedLog(
                         : startSupplier.get().thenApply(startOffset -> Math.max(translated, startOffset)));
     }
 
-    /** Only an offset that is still that of a deleted record is out of range. One that was replaced continues at the start. */
+    /** An offset that a renumbering has replaced continues at the start, and so does any of a prefix topic. */
     @Override
     public CompletableFuture<Optional<Location>> locateOffset(long offset, boolean checkStart) {
-        return startSupplier
-                .get()
-                .thenCompose(startOffset -> offset >= startOffset
-                        ? log.locateOffset(offset, checkStart)
-                        : translateOffset(offset)
-                                .thenCompose(translated -> translated == offset
-                                        ? completedFuture(Optional.empty())
-                                        : log.locateOffset(translated, checkStart)
-                                                .thenApply(
-                                                        found -> found.map(location -> skipTo(translated, location)))));
+        return startSupplier.get().thenCompose(startOffset -> {
+            if (offset >= startOffset) {
+                return log.locateOffset(offset, checkStart);
+            }
+            return translateOffset(offset)
+                    .thenApply(
+                            translated -> prefixTopic && offset >= 0 ? Math.max(translated, startOffset) : translated)
+                    .thenCompose(next -> next == offset
+                            ? completedFuture(Optional.empty())
+                            : log.locateOffset(next, checkStart)
+                                    .thenApply(found -> found.map(location -> skipTo(next, location))));
+        });
     }
 
     private static Location skipTo(long offset, Location location) {

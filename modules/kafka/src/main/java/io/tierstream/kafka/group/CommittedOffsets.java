@@ -230,7 +230,10 @@ public record CommittedOffsets(TokenContext context, GroupCoordinator coordinato
                                             requireNonNull(layouts.get(offset.topic())),
                                             request.topics() != null))
                                     .map(offset -> translateOffset(
-                                            offset, requireNonNull(layouts.get(offset.topic())), queries))
+                                            offset,
+                                            requireNonNull(layouts.get(offset.topic())),
+                                            queries,
+                                            request.topics() != null && clientKind != ClientKind.JAVA))
                                     .toList()))
                             .thenApply(current -> {
                                 Map<String, Map<Integer, CommittedOffset>> offsetsByTopic = new TreeMap<>();
@@ -296,16 +299,31 @@ public record CommittedOffsets(TokenContext context, GroupCoordinator coordinato
                 .thenApply(keys -> keys.stream().flatMap(List::stream).toList());
     }
 
-    /** Clients compare a commit with the partition's bounds, so it must be in their numbering. */
+    /**
+     * Clients compare a commit with the partition's bounds, so it must be in their numbering.
+     *
+     * @param mayResetWithoutFetch whether the client may take a commit before the earliest offset for out of range, as Sarama does.
+     *     In a prefix topic, only other keys' events may have followed it.
+     */
     private CompletableFuture<CommittedOffset> translateOffset(
-            CommittedOffset offset, CompletableFuture<Layout> layout, OffsetQueries queries) {
-        if (layout.isCompletedExceptionally() || !offset.belongsTo(layout.join().stream())) {
+            CommittedOffset offset,
+            CompletableFuture<Layout> lookup,
+            OffsetQueries queries,
+            boolean mayResetWithoutFetch) {
+        if (lookup.isCompletedExceptionally() || !offset.belongsTo(lookup.join().stream())) {
             return completedFuture(offset);
         }
-        return layout.join().stream().config().isPartitioned()
-                ? limitToRestoredEnd(offset, layout.join())
-                : queries.translateOffset(layout.join(), offset.partition(), offset.offset())
-                        .thenApply(offset::withOffset);
+        Layout layout = lookup.join();
+        if (layout.stream().config().isPartitioned()) {
+            return limitToRestoredEnd(offset, layout);
+        }
+        return queries.translateOffset(layout, offset.partition(), offset.offset())
+                .thenCompose(translated -> mayResetWithoutFetch
+                                && translated >= 0
+                                && layout.stream().findOwnPrefixTopic() != null
+                        ? queries.raiseToStart(layout, offset.partition(), translated)
+                        : completedFuture(translated))
+                .thenApply(offset::withOffset);
     }
 
     /** A restore of format version 1 has reused the offsets of lost records, and an earlier commit must not skip the new ones. */
