@@ -191,7 +191,7 @@ final class Leader {
                 runAfterBarrier(reply, () -> partitionChanges.checkChange(check, reply));
             }
             case ConfigureStream update
-            when update.topic().hasPartitions() ->
+            when update.topic() != null && update.topic().hasPartitions() ->
                 runAfterBarrier(
                         reply,
                         () -> partitionChanges.checkUpdate(

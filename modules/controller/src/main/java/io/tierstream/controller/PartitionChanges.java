@@ -1,5 +1,7 @@
 package io.tierstream.controller;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tierstream.controller.state.MetadataState;
 import io.tierstream.controller.state.StreamState;
 import io.tierstream.controller.state.Validation;
@@ -58,7 +60,8 @@ record PartitionChanges(EventLoop loop, MetadataState state) {
         } else {
             checkBoundaries(
                     stream,
-                    update.topic().computeBoundaries(stream.getInfo().config().routing()),
+                    requireNonNull(update.topic())
+                            .computeBoundaries(stream.getInfo().config().routing()),
                     reply);
         }
     }

@@ -26,6 +26,8 @@ public sealed interface TopicMessage extends Message {
     record GetTopicUsage(StreamInfo stream, boolean withCommits) implements TopicMessage {}
 
     /**
+     * The Kafka clients of a topic.
+     *
      * @param producerCount the open connections that have produced
      * @param consumerCount the open connections that have fetched
      * @param memberCount the subscribed members of the groups that the listener coordinates
