@@ -97,4 +97,4 @@ skip new records. The lag is too large until the consumer commits a record after
 **Clusters that were restored from copies accepted each other's Kafka offsets.** That was wrong: both skipped 2^40, so a consumer that moved skipped as many records
 as it had read. Each generation now has 2^47 offsets, and a partition starts at one of 32,768 multiples of 2^30 among them, chosen by the hash of the cluster id in its segment id.
 An offset of the same generation outside the cluster's own is out of range. Accepting those below the start, as for a lost ancestor, was rejected: the copies can differ in the
-records before it. Offsets stay below 2^53, which JSON readers need, for 32 restores. Topics that are created after the restore start at 0 in both, as on two Kafka clusters.
+records before it. Offsets stay below 2^53, which JSON readers need, for 32 restores ([ten in a key range topic](bugs/second-restore-rounds-offsets.md)). Topics that are created after the restore start at 0 in both, as on two Kafka clusters.

@@ -1,0 +1,13 @@
+# Fewer partitions stalled or ended running Kafka producers
+
+**Found by** a model tester of connectors.
+
+**Symptom.** From 12 to 4 partitions, librdkafka kept the removed ones with their last leaders, and 597 of 5,000 records stayed queued after a node's failure. The Java producer never sent the batches of removed partitions.
+
+**Cause.** Kafka never lowers a count, so clients handle that only for a new topic id, or not at all.
+
+**Fix.** The leader refuses fewer partitions, for the stream and for each prefix topic. A new topic id was rejected, since it would not keep keys in order. The check is no part of the command, so earlier logs replay.
+
+**Test.** `RenumberedOffsetsTest.fewerPartitionsAreRefusedWithoutAChange`.
+
+**Cost.** Fewer partitions need a copy to a new stream.
