@@ -49,6 +49,7 @@ import io.tierstream.protocol.runtime.ConnectionHandler;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.protocol.security.TokenLoop;
+import io.tierstream.protocolserver.netty.LoopbackPorts;
 import io.tierstream.protocolserver.security.AccessRules;
 import io.tierstream.server.security.ClusterAuthority;
 import io.tierstream.server.security.SecurityDirectory;
@@ -137,7 +138,8 @@ class AccessMatrixTest {
 
     @BeforeAll
     void startCluster(@TempDir Path directory) throws IOException {
-        secured = new SecuredCluster(directory, 1, "catalog.interval=100ms");
+        secured = new SecuredCluster(
+                directory, 1, "catalog.interval=100ms", "kafka.port=" + LoopbackPorts.reserveRange(1));
         admin = secured.connectAdmin().getAdmin();
         Layout layout = admin.createStream(STREAM, StreamConfig.DEFAULT, List.of());
         containerId = layout.segments().getFirst().containerId();

@@ -142,8 +142,8 @@ class MetadataRequestsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"-1, 0", "0, " + Long.MAX_VALUE, "1, " + Long.MAX_VALUE})
-    void endsOnlyTheEpochOfAnEarlierStream(int epochDifference, long expectedEndOffset) {
+    @CsvSource({"-1, 0", "0, " + Long.MAX_VALUE, "1, 0"})
+    void endsOnlyTheEpochOfAnotherStream(int epochDifference, long expectedEndOffset) {
         var topic = new OffsetForLeaderTopic().setTopic(TOPIC);
         topic.partitions().add(new OffsetForLeaderPartition().setLeaderEpoch(fetchLeaderEpoch() + epochDifference));
         var request = new OffsetForLeaderEpochRequestData();

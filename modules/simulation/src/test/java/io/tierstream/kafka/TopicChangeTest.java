@@ -89,11 +89,13 @@ class TopicChangeTest {
 
     @Test
     void partitionCountDividesTheSegmentsOfAnOrderedStream() {
+        listeners.awaitResult(listeners.admin.scaleStream(
+                TOPIC, List.of(Bytes.ofUtf8("1"), Bytes.ofUtf8("2"), Bytes.ofUtf8("4")), List.of()));
         listeners.awaitResult(listeners.admin.updateStream(
-                TOPIC, new StreamUpdate(null, null, null), TopicOptions.ofPartitionCount(2)));
+                TOPIC, new StreamUpdate(null, null, null), TopicOptions.ofPartitionCount(3)));
 
         restoreCluster();
-        assertThat(fetchStream().getTopic().boundaries()).containsExactly(Bytes.ofUtf8("3"));
+        assertThat(fetchStream().getTopic().boundaries()).containsExactly(Bytes.ofUtf8("2"), Bytes.ofUtf8("4"));
     }
 
     @Test
