@@ -1,5 +1,6 @@
 package io.tierstream.cli;
 
+import io.tierstream.cli.output.ControlCharacters;
 import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.TierstreamException;
@@ -69,6 +70,7 @@ final class NodeCommand implements Callable<Integer> {
             }
             return ExitCode.OK;
         }
+        System.setErr(ControlCharacters.escapeLines(System.err));
         SnappyLibrary.loadLibrary();
         CompletableFuture<?> warmUp = config.hasRole(NodeInfo.Role.STORE) && config.getValue(Settings.WARM_UP)
                 ? NodeWarmUp.startInBackground(

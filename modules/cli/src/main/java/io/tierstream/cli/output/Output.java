@@ -53,6 +53,6 @@ public final class Output {
     }
 
     private static String formatCell(@Nullable Object cell) {
-        return cell == null ? "-" : cell.toString();
+        return cell == null ? "-" : ControlCharacters.escapeText(cell.toString());
     }
 }

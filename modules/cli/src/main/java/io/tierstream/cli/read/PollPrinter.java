@@ -40,6 +40,8 @@ public final class PollPrinter {
         Duration getSaveInterval();
 
         /**
+         * Stores the position after the confirmed events.
+         *
          * @param lastEvent the last event that has been confirmed since the previous call, if any
          * @param unconfirmedEvents a suffix of the last poll
          */
