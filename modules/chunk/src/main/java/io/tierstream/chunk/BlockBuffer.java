@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tierstream.protocol.codec.FlatBuffer;
 import io.tierstream.protocol.event.EventBlock;
+import io.tierstream.protocol.event.PackedRecords;
 import io.tierstream.protocol.model.Bytes;
 import java.nio.ByteBuffer;
 
@@ -34,11 +35,10 @@ final class BlockBuffer {
         return flatView;
     }
 
-    /** Returns the length of the block's records with plain values. */
-    int computeRecordBytes(int blockIndex) {
-        return dictionaries.length == 0
-                ? EventBlock.getLength(view, blockIndex) - EventBlock.HEADER_BYTES
-                : EventBlock.computeRecordBytes(flatView, blockIndex);
+    /** Returns the length of the records in {@code [startIndex, endIndex)} with plain values. */
+    int computeRecordBytes(int startIndex, int endIndex) {
+        int growthBytes = dictionaries.length == 0 ? 0 : PackedRecords.computeGrowth(flatView, startIndex, endIndex);
+        return endIndex - startIndex + growthBytes;
     }
 
     boolean mayHavePackedValues() {

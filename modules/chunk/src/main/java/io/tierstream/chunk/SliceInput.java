@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * reads are used, so other threads may read the same buffers. Not thread-safe.
  */
 public final class SliceInput {
-    /** The limit on {@link #getRecordBytes}, which keeps an encoded slice within one message. */
+    /** The limit on {@link #getRecordBytes}, which readers rely on. {@link ChunkLimits} can be lower. */
     public static final int MAX_RECORD_BYTES = 32 << 20;
 
     /** A reader holds an object for each event of a slice, so a slice of tiny events is full at this count. */
@@ -80,23 +80,62 @@ public final class SliceInput {
                     .formatted(segmentId, blockOffset, firstOffset + eventCount));
         }
         int blockLength = EventBlock.getLength(buffer, blockIndex);
-        long newRecordBytes = (long) recordBytes + blocks.computeRecordBytes(blockIndex);
+        long newRecordBytes = (long) recordBytes
+                + blocks.computeRecordBytes(EventBlock.getRecordsIndex(blockIndex), blockIndex + blockLength);
         if (newRecordBytes > MAX_RECORD_BYTES) {
             throw new IllegalArgumentException("recordBytes=%d of a slice of segmentId=%d exceeds the limit of %d"
                     .formatted(newRecordBytes, segmentId, MAX_RECORD_BYTES));
         }
+        firstOffset = blockOffset - eventCount;
+        addRecords(
+                blocks,
+                EventBlock.getRecordsIndex(blockIndex),
+                blockIndex + blockLength,
+                EventBlock.getAppendTimeMicros(buffer, blockIndex));
+        eventCount += blockEventCount;
+        recordBytes = (int) newRecordBytes;
+    }
+
+    private void addRecords(BlockBuffer blocks, int startIndex, int endIndex, long appendTimeMicros) {
         if (blockCount == buffers.length) {
             buffers = Arrays.copyOf(buffers, 2 * blockCount);
             blockFields = Arrays.copyOf(blockFields, LONGS_PER_BLOCK * buffers.length);
         }
-        blockFields[LONGS_PER_BLOCK * blockCount] =
-                (long) EventBlock.getRecordsIndex(blockIndex) << Integer.SIZE | (blockIndex + blockLength);
-        blockFields[LONGS_PER_BLOCK * blockCount + 1] = EventBlock.getAppendTimeMicros(buffer, blockIndex);
+        blockFields[LONGS_PER_BLOCK * blockCount] = (long) startIndex << Integer.SIZE | endIndex;
+        blockFields[LONGS_PER_BLOCK * blockCount + 1] = appendTimeMicros;
         buffers[blockCount++] = blocks;
-        firstOffset = blockOffset - eventCount;
-        eventCount += blockEventCount;
-        recordBytes = (int) newRecordBytes;
-        packedBlockBytes += blocks.mayHavePackedValues() ? blockLength - EventBlock.HEADER_BYTES : 0;
+        packedBlockBytes += blocks.mayHavePackedValues() ? endIndex - startIndex : 0;
+    }
+
+    /** Returns two inputs with half of the events each, of which there are at least two. It may divide a block. */
+    List<SliceInput> splitInHalves() {
+        var first = new SliceInput(streamName, segmentId, blockCount);
+        var second = new SliceInput(streamName, segmentId, blockCount);
+        for (int blockNumber = 0; blockNumber < blockCount; blockNumber++) {
+            BlockBuffer blocks = buffers[blockNumber];
+            int startIndex = getRecordsIndex(blockNumber);
+            int endIndex = getEndIndex(blockNumber);
+            int splitIndex = startIndex;
+            for (; splitIndex < endIndex && first.eventCount < eventCount / 2; first.eventCount++) {
+                splitIndex += EventRecord.Cursor.getLength(blocks.getView(), splitIndex);
+            }
+            if (startIndex < splitIndex) {
+                first.addRecords(blocks, startIndex, splitIndex, getAppendTimeMicros(blockNumber));
+                first.recordBytes += blocks.computeRecordBytes(startIndex, splitIndex);
+            }
+            if (splitIndex < endIndex) {
+                second.addRecords(blocks, splitIndex, endIndex, getAppendTimeMicros(blockNumber));
+            }
+        }
+        first.firstOffset = firstOffset;
+        second.firstOffset = firstOffset + first.eventCount;
+        second.eventCount = eventCount - first.eventCount;
+        second.recordBytes = recordBytes - first.recordBytes;
+        if (previousAppendTimeMicros != null) {
+            first.previousAppendTimeMicros = previousAppendTimeMicros;
+            second.previousAppendTimeMicros = first.getAppendTimeMicros(first.blockCount - 1);
+        }
+        return List.of(first, second);
     }
 
     /**

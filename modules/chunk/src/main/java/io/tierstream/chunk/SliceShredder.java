@@ -35,6 +35,12 @@ final class SliceShredder {
     /** A section of at most this part of the size that the first page predicts for rows is taken to be smaller. */
     private static final double MAX_CLEAR_FRACTION = 0.7;
 
+    /** Bounds the heap, since two bytes of an array can become three integers. The rows that follow keep their values. */
+    private static final int MAX_ENTRY_COUNT = 4 << 20;
+
+    /** The entries are counted after this many rows. */
+    private static final int ROWS_PER_COUNT = 32;
+
     private static final int MAX_VALUE_BYTES = PackedValue.MAX_PLAIN_BYTES;
 
     private final EventValues values;
@@ -48,6 +54,9 @@ final class SliceShredder {
     private final TemplateDecoder decoder = new TemplateDecoder(MAX_VALUE_BYTES);
     private @Nullable ValueShredder shredder;
     private boolean trained;
+
+    /** The rows of the last section that precede {@link #MAX_ENTRY_COUNT}. */
+    private int examinedRowCount;
 
     SliceShredder(EventValues values, PageCompressor compressor) {
         this.values = values;
@@ -70,7 +79,7 @@ final class SliceShredder {
             selectTemplates(values.getDictionary(middleIndex));
         }
         int matchedCount = encodeSection(keyIds);
-        if (matchedCount < values.getRowCount() * MIN_MATCHED_FRACTION && !trained) {
+        if (matchedCount < examinedRowCount * MIN_MATCHED_FRACTION && !trained) {
             trained = true;
             Bytes ownTemplates = TemplateTrainer.trainTemplates(copySamples(), MAX_TEMPLATES_BYTES);
             if (ownTemplates != null) {
@@ -90,12 +99,18 @@ final class SliceShredder {
     /** Returns the number of rows that match the templates. */
     private int encodeSection(int[] keyIds) {
         ValueShredder current = shredder;
+        examinedRowCount = values.getRowCount();
         if (current == null) {
             return 0;
         }
         int matchedCount = 0;
         for (int rowIndex = 0; rowIndex < values.getRowCount(); rowIndex++) {
-            Trace trace = isShreddable(rowIndex) ? traceValue(rowIndex, current) : null;
+            if (rowIndex % ROWS_PER_COUNT == 0
+                    && rowIndex < examinedRowCount
+                    && current.countBufferedEntries() >= MAX_ENTRY_COUNT) {
+                examinedRowCount = rowIndex;
+            }
+            Trace trace = rowIndex < examinedRowCount && isShreddable(rowIndex) ? traceValue(rowIndex, current) : null;
             if (trace == null) {
                 current.skipRow(keyIds[rowIndex]);
             } else {

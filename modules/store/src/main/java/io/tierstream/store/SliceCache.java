@@ -56,7 +56,7 @@ final class SliceCache implements RangeReader.Listener {
 
     @Override
     public void onSliceRead(Slice slice, ByteBuf bytes) {
-        completeRead(slice, verifySlice(slice, bytes));
+        completeRead(slice, slice.hasChecksum() ? verifySlice(slice, bytes) : new SliceData(bytes));
     }
 
     @Override
@@ -76,9 +76,12 @@ final class SliceCache implements RangeReader.Listener {
             consumers.forEach(consumer -> consumer.accept(result));
             return;
         }
-        cachedSlices.put(slice, bytes);
-        freeBytes -= slice.byteLength() + SLICE_OVERHEAD_BYTES;
+        if (slice.hasChecksum()) {
+            cachedSlices.put(slice, bytes.retain());
+            freeBytes -= slice.byteLength() + SLICE_OVERHEAD_BYTES;
+        }
         consumers.forEach(consumer -> consumer.accept(new SliceData(bytes.retainedSlice())));
+        bytes.release();
         evictSlices();
     }
 

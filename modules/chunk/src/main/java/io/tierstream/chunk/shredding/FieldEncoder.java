@@ -64,6 +64,14 @@ final class FieldEncoder {
         }
     }
 
+    int countBufferedEntries() {
+        int count = formats.getBufferedCount();
+        for (IntegerEncoder column : numbers) {
+            count += column.getBufferedCount();
+        }
+        return count;
+    }
+
     /** Writes the columns and empties them. */
     void drainTo(StreamOutput output, IntegerEncoder.Workspace workspace) {
         formats.drainTo(output, workspace);

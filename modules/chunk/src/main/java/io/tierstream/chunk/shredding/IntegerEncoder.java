@@ -21,14 +21,15 @@ final class IntegerEncoder {
     /** The predictors are chosen from this many entries. */
     private static final int SAMPLE_COUNT = 512;
 
+    private static final int INITIAL_CAPACITY = 8;
     private static final double LOG_OF_TWO = StrictMath.log(2);
 
     private int leadingCount;
     private long leadingValue;
 
     // The entries after the leading ones.
-    private long[] values = new long[8];
-    private boolean[] keyStarts = new boolean[8];
+    private long[] values = new long[INITIAL_CAPACITY];
+    private boolean[] keyStarts = new boolean[INITIAL_CAPACITY];
     private int count;
     private int lastKeyNumber = -1;
 
@@ -56,7 +57,12 @@ final class IntegerEncoder {
         lastKeyNumber = keyNumber;
     }
 
-    /** Writes the column and empties it. */
+    /** Returns the number of entries that take memory. */
+    int getBufferedCount() {
+        return count;
+    }
+
+    /** Writes the column and empties it. It retains memory only in proportion to these entries, since the next slice may fill other columns. */
     void drainTo(StreamOutput output, Workspace workspace) {
         output.writeNumber(count == 0 ? ALL_ENTRIES : leadingCount);
         output.writeNumber(leadingValue);
@@ -65,6 +71,10 @@ final class IntegerEncoder {
             output.writeNumber(predictors[0].ordinal());
             output.writeNumber(predictors[1].ordinal());
             writeResiduals(predictors[0], predictors[1], output, workspace);
+        }
+        if (values.length > Math.max(INITIAL_CAPACITY, 2 * count)) {
+            values = new long[Math.max(INITIAL_CAPACITY, count)];
+            keyStarts = new boolean[values.length];
         }
         leadingCount = 0;
         leadingValue = 0;

@@ -70,6 +70,18 @@ public final class ValueShredder {
         }
     }
 
+    /** Returns the number of integers that are buffered for the slice, each in 9 to 18 bytes. */
+    public int countBufferedEntries() {
+        int count = 0;
+        for (IntegerEncoder column : choices) {
+            count += column.getBufferedCount();
+        }
+        for (FieldEncoder field : fields) {
+            count += field.countBufferedEntries();
+        }
+        return count;
+    }
+
     /** Appends the section of the rows so far, and starts another slice. */
     public void drainTo(ByteBuf section) {
         output.writeStream(Unpooled.wrappedBuffer(dictionary.getArray()));

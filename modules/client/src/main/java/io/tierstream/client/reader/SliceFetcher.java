@@ -1,12 +1,14 @@
 package io.tierstream.client.reader;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tierstream.chunk.PageIndex;
 import io.tierstream.chunk.SliceReader;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.protocol.message.ReadMessage.SliceData;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
 import java.util.LinkedHashSet;
@@ -16,12 +18,19 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches a slice, or only the pages of it that may hold some keys. Confined to its event loop. */
 final class SliceFetcher {
     /** A smaller slice is fetched whole, since two more requests would cost more than its bytes. */
     private static final int MIN_PARTIAL_SLICE_BYTES = 128 << 10;
+
+    /** Leaves space for the other fields of a response. */
+    private static final int MAX_RANGE_BYTES = Limits.MAX_FRAME_BYTES - 64;
+
+    /** A slice beyond {@link #MAX_RANGE_BYTES} is fetched in parts of this size. */
+    private static final int PART_BYTES = 16 << 20;
 
     private final HistoryClient history;
 
@@ -42,11 +51,20 @@ final class SliceFetcher {
         openFetches.add(fetch);
         Slice indexRange = PageIndex.locateIndex(slice);
         if (keys == null || indexRange == null || slice.byteLength() < MIN_PARTIAL_SLICE_BYTES) {
-            fetch.fetchRanges(List.of(slice), fetch::markComplete);
+            fetch.fetchRanges(divideSlice(slice), fetch::markComplete);
         } else {
             fetch.fetchRanges(List.of(indexRange), () -> fetch.fetchPages(indexRange));
         }
         return fetch;
+    }
+
+    private static List<Slice> divideSlice(Slice slice) {
+        int length = slice.byteLength();
+        return length <= MAX_RANGE_BYTES
+                ? List.of(slice)
+                : IntStream.iterate(0, index -> index < length, index -> index + PART_BYTES)
+                        .mapToObj(index -> slice.withUnverifiedRange(index, Math.min(PART_BYTES, length - index)))
+                        .toList();
     }
 
     void close() {
@@ -110,7 +128,7 @@ final class SliceFetcher {
             }
             return decoder.selectEvents(
                     selection == null
-                            ? SliceReader.decodeSlice(slice, getBuffer(0), keys)
+                            ? SliceReader.decodeSlice(slice, joinBuffers(), keys)
                             : SliceReader.decodeSelection(selection, getBuffer(0), getBuffer(1)));
         }
 
@@ -156,6 +174,11 @@ final class SliceFetcher {
 
         private ByteBuf getBuffer(int rangeIndex) {
             return Objects.requireNonNull(buffersByRange.get(rangeIndex));
+        }
+
+        /** Returns a view, which needs no release. */
+        private ByteBuf joinBuffers() {
+            return Unpooled.wrappedBuffer(buffersByRange.values().toArray(new ByteBuf[0]));
         }
 
         private void releaseBuffers() {

@@ -118,7 +118,7 @@ public sealed interface ReadMessage extends Message {
     @TypeId(26)
     record FetchSlice(Slice slice) implements ReadMessage {}
 
-    /** The bytes of a slice as stored, verified against its checksum. */
+    /** The bytes of a slice as stored, verified against its checksum if it {@linkplain Slice#hasChecksum has one}. */
     @TypeId(27)
     record SliceData(ByteBuf bytes) implements ReadMessage {
         @Override

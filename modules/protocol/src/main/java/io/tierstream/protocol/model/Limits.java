@@ -9,7 +9,7 @@ public final class Limits {
     /** The limit on the value and the encoded headers of one event together. */
     public static final int MAX_EVENT_BYTES = 8 << 20;
 
-    /** The limit on one encoded message. It exceeds the largest journal entry and the largest slice. */
+    /** The limit on one encoded message. It exceeds the largest journal entry and the slices of {@code ChunkLimits}. */
     public static final int MAX_FRAME_BYTES = 48 << 20;
 
     /** The limit on the payload of one append request. It holds at least one event of the maximum size. */

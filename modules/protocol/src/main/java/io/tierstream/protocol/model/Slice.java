@@ -79,6 +79,31 @@ public record Slice(
                 null);
     }
 
+    /**
+     * Describes {@code length} bytes at {@code byteIndex} of this slice, whose own checksum is unknown. The result has no events. Its
+     * reader must verify the whole slice.
+     */
+    public Slice withUnverifiedRange(int byteIndex, int length) {
+        return new Slice(
+                objectKey,
+                byteOffset + byteIndex,
+                length,
+                0,
+                firstOffset,
+                0,
+                firstAppendTimeMicros,
+                lastAppendTimeMicros,
+                0,
+                0,
+                0,
+                null);
+    }
+
+    /** Returns false for a result of {@link #withUnverifiedRange}. */
+    public boolean hasChecksum() {
+        return eventCount > 0;
+    }
+
     public Slice withObjectKey(String key) {
         return withLocation(key, byteOffset);
     }

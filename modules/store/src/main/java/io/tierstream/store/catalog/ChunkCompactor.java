@@ -3,6 +3,7 @@ package io.tierstream.store.catalog;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
+import io.tierstream.chunk.ChunkLimits;
 import io.tierstream.chunk.ChunkMetadata;
 import io.tierstream.chunk.ChunkWriter;
 import io.tierstream.chunk.EncodedChunk;
@@ -38,7 +39,7 @@ import java.util.stream.Collectors;
 
 /**
  * Rewrites a stream's slices in shared and small chunks as chunks of its own, with merged slices. Each byte is encoded
- * again at most once. It takes whole windows, so a chunk never has both live and replaced slices of one stream, which SQL would
+ * again at most once. It takes whole chunks, so a chunk never has both live and replaced slices of one stream, which SQL would
  * read twice. Only the index searches and the commit are exclusive, so that a hung bucket delays no index flush. Retention
  * continues during the reads, and skips the stream only during the upload, which avoids a hung bucket.
  */
@@ -264,19 +265,43 @@ final class ChunkCompactor {
                 });
     }
 
-    /** Returns the slices of as many of the oldest windows as fit in one compaction, and of at least one. */
+    /** Returns the slices of as many of the oldest windows as fit in one compaction, or else of some chunks of the oldest. */
     private CompletableFuture<List<SliceEntry>> selectSlices(IndexRange range, long firstWindow, long lastWindow) {
-        boolean singleWindow = lastWindow <= firstWindow;
-        int maxCount = singleWindow ? Integer.MAX_VALUE : config.maxBatchSlices();
+        if (lastWindow <= firstWindow) {
+            return selectFirstChunks(range, lastWindow, config.maxBatchSlices());
+        }
         return context.index()
-                .findSlices(range, summary -> summary.minWindowNumber() <= lastWindow, maxCount)
+                .findSlices(range, summary -> summary.minWindowNumber() <= lastWindow, config.maxBatchSlices())
                 .thenCompose(slices -> {
                     long byteCount = slices.stream()
                             .mapToLong(SliceEntry::getCompactableBytes)
                             .sum();
-                    return singleWindow || (slices.size() < maxCount && byteCount <= 2 * config.compactionBytes())
+                    return slices.size() < config.maxBatchSlices() && byteCount <= 2 * config.compactionBytes()
                             ? CompletableFuture.completedFuture(slices)
                             : selectSlices(range, firstWindow, firstWindow + (lastWindow - firstWindow) / 2);
+                });
+    }
+
+    /** Returns the slices of as many chunks of {@code window} as fit, and of at least one. Those of one chunk are adjacent in the index. */
+    private CompletableFuture<List<SliceEntry>> selectFirstChunks(IndexRange range, long window, int maxCount) {
+        return context.index()
+                .findSlices(range, summary -> summary.minWindowNumber() <= window, maxCount)
+                .thenCompose(slices -> {
+                    int selectedCount = 0;
+                    long byteCount = 0;
+                    for (int index = 0; index < slices.size(); index++) {
+                        Slice slice = slices.get(index).slice();
+                        byteCount += Math.max(slice.recordBytes(), slice.byteLength());
+                        boolean endsChunk = index + 1 == slices.size()
+                                ? slices.size() < maxCount
+                                : !slices.get(index + 1).slice().objectKey().equals(slice.objectKey());
+                        if (endsChunk && (selectedCount == 0 || byteCount <= 2 * config.compactionBytes())) {
+                            selectedCount = index + 1;
+                        }
+                    }
+                    return selectedCount > 0 || slices.isEmpty()
+                            ? CompletableFuture.completedFuture(slices.subList(0, selectedCount))
+                            : selectFirstChunks(range, window, 4 * maxCount);
                 });
     }
 
@@ -346,15 +371,32 @@ final class ChunkCompactor {
     private CompletableFuture<Void> rewriteSlices(
             StoredStream stream, List<SliceEntry> sources, List<ByteBuf> contents) {
         StreamInfo info = stream.getInfo();
-        String objectKey = isShared(sources.getFirst())
-                ? context.keys().createUnsharedChunkKey(info.streamId())
-                : context.keys().createChunkKey(info.streamId());
         int sliceBytes = context.container().config().sliceBytes();
-        ByteBufAllocator allocator = context.getLoop().getAllocator();
+        boolean shared = isShared(sources.getFirst());
         List<String> writtenKeys = new ArrayList<>();
+        List<List<SliceEntry>> chunks = new ArrayList<>();
         return context.bucket()
-                .runOnWorker(() -> encodeChunk(
-                        allocator, objectKey, info, mergeSlices(info.name(), sliceBytes, sources, contents)))
+                .runOnWorker(() -> ChunkLimits.computeLimits(info.config())
+                        .planChunks(mergeSlices(info.name(), sliceBytes, sources, contents), Long.MAX_VALUE))
+                .thenCompose(plan ->
+                        Tasks.repeatWhileTrue(() -> writeChunk(info, shared, plan.get(chunks.size()), writtenKeys)
+                                .thenApply(slices -> chunks.add(slices) && chunks.size() < plan.size())))
+                .thenCompose(_ -> updater.runExclusively(() -> areLive(sources)
+                        .thenCompose(live -> live
+                                ? commitChunks(stream, sources, chunks)
+                                : CompletableFuture.<Void>completedFuture(null))))
+                .whenComplete((_, _) -> writtenKeys.forEach(updater.getPendingChunkKeys()::remove));
+    }
+
+    /** Encodes and stores one chunk, and returns its slices. It adds each key that it marks as pending to {@code writtenKeys}. */
+    private CompletableFuture<List<SliceEntry>> writeChunk(
+            StreamInfo stream, boolean sharedSources, List<SliceInput> inputs, List<String> writtenKeys) {
+        String objectKey = sharedSources
+                ? context.keys().createUnsharedChunkKey(stream.streamId())
+                : context.keys().createChunkKey(stream.streamId());
+        ByteBufAllocator allocator = context.getLoop().getAllocator();
+        return context.bucket()
+                .runOnWorker(() -> encodeChunk(allocator, objectKey, stream, inputs))
                 .thenCompose(chunk -> context.bucket()
                         .writeChunk(
                                 objectKey,
@@ -364,26 +406,29 @@ final class ChunkCompactor {
                                     updater.getPendingChunkKeys().add(key);
                                 },
                                 updater::runChunkUpload)
-                        .thenCompose(storedKey -> updater.runExclusively(() -> areLive(sources)
-                                .thenCompose(live -> live
-                                        ? commitChunk(stream, sources, chunk, storedKey)
-                                        : CompletableFuture.<Void>completedFuture(null)))))
-                .whenComplete((_, _) -> writtenKeys.forEach(updater.getPendingChunkKeys()::remove));
+                        .thenApply(storedKey -> chunk.slices.stream()
+                                .map(entry -> new SliceEntry(
+                                        entry.streamId(),
+                                        entry.segmentId(),
+                                        entry.slice().withObjectKey(storedKey),
+                                        SliceEntry.FINAL))
+                                .toList()));
     }
 
-    /** Returns whether {@code sources} are still the stream's slices in their windows. If not, the new chunk is an orphan. */
+    /** Returns whether {@code sources} are still the stream's slices in their windows. If not, the new chunks are orphans. */
     private CompletableFuture<Boolean> areLive(List<SliceEntry> sources) {
         return findLiveKeys(sources, isShared(sources.getFirst()))
                 .thenApply(keys -> keys.equals(listIndexKeys(sources)));
     }
 
-    /** Returns the keys of the stream's uncompacted slices of one kind up to the last window of {@code sources}. */
+    /** Returns the keys of the stream's uncompacted slices of one kind between the first and the last of {@code sources}, up to their last window. */
     private CompletableFuture<List<IndexKey>> findLiveKeys(List<SliceEntry> sources, boolean shared) {
         long lastWindow =
                 sources.stream().mapToLong(SliceEntry::windowNumber).max().orElseThrow();
         return context.index()
                 .findSlices(
-                        IndexRange.ofStream(sources.getFirst().streamId()),
+                        new IndexRange(
+                                sources.getFirst().getKey(), sources.getLast().getKey()),
                         summary -> summary.minWindowNumber() <= lastWindow,
                         Integer.MAX_VALUE)
                 // A key identifies a slice here, since only a final slice can replace another.
@@ -400,26 +445,22 @@ final class ChunkCompactor {
         return slices.stream().map(SliceEntry::getKey).toList();
     }
 
-    private CompletableFuture<Void> commitChunk(
-            StoredStream stream, List<SliceEntry> sources, CompactedChunk chunk, String storedKey) {
-        List<SliceEntry> slices = chunk.slices.stream()
-                .map(entry -> new SliceEntry(
-                        entry.streamId(), entry.segmentId(), entry.slice().withObjectKey(storedKey), SliceEntry.FINAL))
-                .toList();
+    private CompletableFuture<Void> commitChunks(
+            StoredStream stream, List<SliceEntry> sources, List<List<SliceEntry>> chunks) {
         var changes = new IndexChanges();
         sources.forEach(source -> changes.removeSlice(stream, source));
-        slices.forEach(slice -> changes.addSlice(stream, slice));
+        chunks.forEach(slices -> slices.forEach(slice -> changes.addSlice(stream, slice)));
         changes.editStream(stream).compactedUntilMicros = sources.stream()
                 .mapToLong(source -> source.slice().lastAppendTimeMicros())
                 .max()
                 .orElseThrow();
-        return updater.commitChanges(changes).thenRun(() -> offerForMerge(sources, slices));
+        return updater.commitChanges(changes).thenRun(() -> offerForMerge(sources, chunks));
     }
 
     /** The daily chunks of nearly idle streams are too few to be worth more object writes. */
-    private void offerForMerge(List<SliceEntry> sources, List<SliceEntry> slices) {
+    private void offerForMerge(List<SliceEntry> sources, List<List<SliceEntry>> chunks) {
         if (sources.stream().mapToLong(SliceEntry::getCompactableBytes).sum() >= config.compactionBytes() / 2) {
-            context.getCatalogState().addFinalChunk(slices);
+            chunks.forEach(context.getCatalogState()::addFinalChunk);
         }
     }
 

@@ -2,6 +2,7 @@ package io.tierstream.store.catalog;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.chunk.ChunkConcatenation;
+import io.tierstream.chunk.ChunkLimits;
 import io.tierstream.chunk.ChunkMetadata.Bounds;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.runtime.Completions;
@@ -33,7 +34,7 @@ import java.util.stream.Stream;
  * only to this owner, and stay small if it fails.
  */
 final class ChunkMerger {
-    /** Bounds the footer, which a query reads whole, to about 3 MiB. */
+    /** Bounds the footer, which a query reads whole, to about 3 MiB without declared columns. */
     private static final int MAX_SLICE_COUNT = 4096;
 
     /** A chunk is deleted when all its slices have expired, so it spans at most this part of the retention. */
@@ -140,7 +141,9 @@ final class ChunkMerger {
         }
         long endNanos = waiting.getFirst().addedNanos + getMaxSpanNanos(stream);
         long freeBytes = getTargetBytes(stream, group);
-        int freeSliceCount = MAX_SLICE_COUNT;
+        int freeSliceCount = Math.min(
+                MAX_SLICE_COUNT,
+                ChunkLimits.computeLimits(stream.getInfo().config()).maxSliceCount());
         int count = 0;
         for (WaitingChunk chunk : waiting) {
             freeBytes -= chunk.storedBytes;

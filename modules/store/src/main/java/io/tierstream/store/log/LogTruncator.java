@@ -1,6 +1,6 @@
 package io.tierstream.store.log;
 
-import io.tierstream.chunk.SliceInput;
+import io.tierstream.chunk.ChunkLimits;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocolserver.log.ContainerLog;
 import io.tierstream.store.index.BucketClient;
@@ -52,7 +52,7 @@ public final class LogTruncator {
     private final ContainerState state;
     private final ContainerBudget budget;
     private final long checkpointIntervalBytes;
-    private final long minFullSliceBytes;
+    private final int sliceBytes;
     private long requestedIndex = -1;
     private long truncationIndex;
 
@@ -75,8 +75,7 @@ public final class LogTruncator {
         this.writer = context.writer();
         this.state = context.state();
         this.budget = context.budget();
-        this.minFullSliceBytes =
-                Math.min(context.config().sliceBytes(), (long) SliceInput.FULL_EVENT_COUNT * EventRecord.HEADER_BYTES);
+        this.sliceBytes = context.config().sliceBytes();
         this.checkpointIntervalBytes = context.config().checkpointIntervalBytes();
     }
 
@@ -163,6 +162,9 @@ public final class LogTruncator {
     private void reserveReleaseSpace() {
         long releaseBytes = writer.estimateNextCheckpointBytes();
         long backlogBytes = 0;
+        long minFullSliceBytes = Math.min(
+                sliceBytes,
+                (long) ChunkLimits.computeMinFullEventCount(state.getMaxColumnCount()) * EventRecord.HEADER_BYTES);
         int maxFingerprintedStreams =
                 state.getWriters().hasSeenFingerprints() ? state.getStreams().size() : 0;
         for (Window window : state.getWindows()) {

@@ -85,6 +85,7 @@ public final class ContainerState {
     private final ChunkChangeLog changeLog = new ChunkChangeLog(this::getRecordCount);
     private long unpackedHeapBytes;
     private int activeSegmentCount;
+    private int maxColumnCount;
     private long minAppendTimeMicros;
     private long recordCount;
     private long appliedBytes;
@@ -451,6 +452,8 @@ public final class ContainerState {
         for (EncodedStream encoded : checkpoint.streams()) {
             var stream = StoredStream.decodeSnapshot(encoded, writers, nowNanos);
             streams.put(stream.getInfo().streamId(), stream);
+            maxColumnCount =
+                    Math.max(maxColumnCount, stream.getInfo().config().columns().size());
             stream.getUnfinishedSegments().forEach(this::registerSegment);
         }
         catalog.restoreSnapshot(checkpoint.catalog());
@@ -476,9 +479,15 @@ public final class ContainerState {
                 .forEach(stream -> changeLog.addChanges(stream.getInfo(), List.of(ChunkChange.SELECTION_CHANGED)));
     }
 
+    /** Returns an upper bound on the number of declared columns of a stream. */
+    public int getMaxColumnCount() {
+        return maxColumnCount;
+    }
+
     private StoredStream putStream(StreamInfo info) {
         StoredStream stream = streams.computeIfAbsent(info.streamId(), (long _) -> new StoredStream(info, writers));
         stream.setInfo(info);
+        maxColumnCount = Math.max(maxColumnCount, info.config().columns().size());
         return stream;
     }
 

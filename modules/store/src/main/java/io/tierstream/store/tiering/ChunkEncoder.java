@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.tierstream.chunk.BlockScanner;
+import io.tierstream.chunk.ChunkLimits;
 import io.tierstream.chunk.ChunkMetadata;
 import io.tierstream.chunk.ChunkWriter;
 import io.tierstream.chunk.EncodedChunk;
@@ -19,7 +20,9 @@ import io.tierstream.store.state.Window;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -31,7 +34,8 @@ import java.util.Map;
  * shares nothing mutable with it, so that {@link #encodeChunks} can run on a worker.
  *
  * <p>Each stream gets a chunk of its own, unless many streams have little data in the window: those share one. Events beyond
- * the size limit of a chunk go to further ones, since a recovered window can have any size.
+ * the limits of a chunk go to further ones, since a recovered window can have any size. Declared columns can make the chunks many
+ * times as large as the window, so they are encoded in batches.
  */
 final class ChunkEncoder {
     /** A chunk is cut at the uncompressed size of this many slices, 1 GiB. It is one buffer, which holds less than 2 GiB. */
@@ -40,16 +44,23 @@ final class ChunkEncoder {
     /** A block often has one event. A segment with more events has larger blocks, or several slices. */
     private static final int MAX_EXPECTED_BLOCKS = 16 << 10;
 
+    /** A batch ends when its declared columns have this much metadata. */
+    private static final long FULL_BATCH_METADATA_BYTES = 16 << 20;
+
     private static final int MAX_SMALL_CHUNKS = 4;
     private static final int SMALL_STREAMS_PER_SLICE = 4;
 
     private final int sliceBytes;
     private final Long2ObjectMap<SegmentSlices> segments = new Long2ObjectLinkedOpenHashMap<>();
+    private final Deque<PlannedChunk> plannedChunks = new ArrayDeque<>();
+    private long metadataBytes;
 
     /** An encoded chunk, whose content the receiver owns. */
     record Chunk(String objectKey, ByteBuf content, List<SegmentSlice> slices) {}
 
     private record SegmentSlices(String objectKey, StreamInfo stream, int eventCount, List<SliceInput> inputs) {}
+
+    private record PlannedChunk(String objectKey, StreamConfig config, List<SliceInput> inputs) {}
 
     ChunkEncoder(Window window, ObjectKeys keys, int sliceBytes) {
         this.sliceBytes = sliceBytes;
@@ -68,6 +79,7 @@ final class ChunkEncoder {
             String objectKey = shared && bytesByStream.getOrDefault(stream.streamId(), 0L) < smallBytes
                     ? keys.getSharedChunkKey(window.getFirstIndex())
                     : keys.getWindowChunkKey(stream.streamId(), window.getFirstIndex());
+            metadataBytes += estimateMetadataBytes(selectConfig(objectKey, stream), 1);
             segments.put(
                     run.getSegment().getId(),
                     new SegmentSlices(
@@ -78,8 +90,41 @@ final class ChunkEncoder {
         }
     }
 
-    /** Encodes the window, given all its entries in order. It borrows them. */
+    /** Returns about the size by which a batch of chunks may exceed the window. */
+    long getBatchMetadataBytes() {
+        return Math.min(metadataBytes, FULL_BATCH_METADATA_BYTES);
+    }
+
+    /** Returns whether {@link #encodeChunks} has left chunks for another call. */
+    boolean hasNextBatch() {
+        return !plannedChunks.isEmpty();
+    }
+
+    /** Encodes the next batch, given all entries of the window in order. It borrows them until the last batch. */
     List<Chunk> encodeChunks(ByteBufAllocator allocator, List<ByteBuf> entries) {
+        if (!hasNextBatch()) {
+            planChunks(entries);
+        }
+        List<Chunk> chunks = new ArrayList<>();
+        for (long byteCount = 0; hasNextBatch() && byteCount < FULL_BATCH_METADATA_BYTES; ) {
+            PlannedChunk planned = plannedChunks.removeFirst();
+            chunks.add(encodeChunk(allocator, planned.objectKey, planned.config, planned.inputs));
+            byteCount += estimateMetadataBytes(planned.config, planned.inputs.size());
+        }
+        entries.forEach(ByteBufUtil::ensureAccessible); // The inputs read views, which do not detect a release.
+        return chunks;
+    }
+
+    private static long estimateMetadataBytes(StreamConfig config, int sliceCount) {
+        return (long) sliceCount * config.columns().size() * ChunkLimits.DECLARED_COLUMN_BYTES;
+    }
+
+    /** Compaction applies a stream's settings to its slices of a shared chunk. */
+    private static StreamConfig selectConfig(String objectKey, StreamInfo stream) {
+        return ChunkMetadata.isShared(objectKey) ? StreamConfig.DEFAULT : stream.config();
+    }
+
+    private void planChunks(List<ByteBuf> entries) {
         var scanner = new BlockScanner(this::selectInput);
         entries.forEach(entry -> scanner.addBlocks(
                 entry,
@@ -91,10 +136,7 @@ final class ChunkEncoder {
         segments.forEach((segmentId, slices) -> segmentIdsByObject
                 .computeIfAbsent(slices.objectKey, _ -> new LongArrayList())
                 .add((long) segmentId));
-        List<Chunk> chunks = new ArrayList<>();
-        segmentIdsByObject.forEach((objectKey, segmentIds) -> encodeParts(allocator, objectKey, segmentIds, chunks));
-        entries.forEach(ByteBufUtil::ensureAccessible); // The inputs read views, which do not detect a release.
-        return chunks;
+        segmentIdsByObject.forEach(this::planParts);
     }
 
     /** Returns the input for the next block of a segment. */
@@ -109,23 +151,17 @@ final class ChunkEncoder {
         return slices.inputs.getLast();
     }
 
-    /** Adds the chunks of {@code segmentIds} to {@code chunks}, with each segment's slices in offset order. */
-    private void encodeParts(
-            ByteBufAllocator allocator, String objectKey, LongArrayList segmentIds, List<Chunk> chunks) {
+    /** Plans the chunks of {@code segmentIds}, with each segment's slices in offset order. */
+    private void planParts(String objectKey, LongArrayList segmentIds) {
         segmentIds.sort(null); // The commit then inserts index entries in key order, with fewer cache misses.
         List<SliceInput> inputs = new ArrayList<>();
         segmentIds.forEach((long segmentId) -> inputs.addAll(segments.get(segmentId).inputs));
-        // Compaction applies a stream's settings to its slices of a shared chunk.
-        StreamConfig config = ChunkMetadata.isShared(objectKey)
-                ? StreamConfig.DEFAULT
-                : segments.get(segmentIds.getLong(0)).stream.config();
-        long maxChunkBytes = FULL_SLICES_PER_CHUNK * sliceBytes;
-        for (int startIndex = 0, endIndex = 0; startIndex < inputs.size(); startIndex = endIndex) {
-            for (long byteCount = 0; endIndex < inputs.size() && byteCount < maxChunkBytes; endIndex++) {
-                byteCount += inputs.get(endIndex).getRecordBytes();
-            }
-            chunks.add(encodeChunk(
-                    allocator, getPartKey(objectKey, startIndex), config, inputs.subList(startIndex, endIndex)));
+        StreamConfig config = selectConfig(objectKey, segments.get(segmentIds.getLong(0)).stream);
+        int sliceIndex = 0;
+        for (List<SliceInput> part :
+                ChunkLimits.computeLimits(config).planChunks(inputs, FULL_SLICES_PER_CHUNK * sliceBytes)) {
+            plannedChunks.add(new PlannedChunk(getPartKey(objectKey, sliceIndex), config, part));
+            sliceIndex += part.size();
         }
     }
 

@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Loads one closed, committed window, encodes it on a worker and uploads its chunks, retrying without limit. The chunks are
- * confirmed when all are stored, so that they share one fence record. */
+/** Loads one closed, committed window, encodes it on a worker and uploads its chunks, retrying without limit. The chunks of a
+ * batch are confirmed when all are stored, so that they share one fence record. The next batch is encoded after that. */
 final class WindowUpload {
     private static final Logger LOGGER = LoggerFactory.getLogger(WindowUpload.class);
     private static final int READ_BYTES = 4 << 20;
@@ -57,6 +57,10 @@ final class WindowUpload {
 
     private final Set<String> confirmingKeys = new HashSet<>();
 
+    /** Null once the last batch has been encoded. */
+    private @Nullable ChunkEncoder encoder;
+
+    private final long unencodedBytes;
     private @Nullable Timer keyTimer;
     private List<ByteBuf> entries = new ArrayList<>();
     private List<WindowFingerprints> fingerprints = List.of();
@@ -83,18 +87,20 @@ final class WindowUpload {
         this.window = window;
         this.encodingCallback = encodingCallback;
         this.completionCallback = completionCallback;
+        this.encoder = new ChunkEncoder(window, target.keys(), context.config().sliceBytes());
+        this.unencodedBytes = window.getBlockBytes() + encoder.getBatchMetadataBytes();
     }
 
     long getWindowBytes() {
         return window.getByteCount();
     }
 
-    /** Returns the size of the entries until they are encoded, and then that of the chunks until they are confirmed. */
+    /** Returns the size of the entries and of a batch's metadata until all are encoded, and then that of the chunks until they are confirmed. */
     long getMemoryBytes() {
         if (complete) {
             return 0;
         }
-        return storedBytes == 0 ? window.getBlockBytes() : storedBytes;
+        return encoder != null ? unencodedBytes : storedBytes;
     }
 
     int getRunCount() {
@@ -171,19 +177,28 @@ final class WindowUpload {
         unsentChunks.forEach(chunk -> chunk.content().release());
     }
 
+    /** The worker owns the entries while it encodes a batch. */
     private void encodeEntries() {
-        var encoder = new ChunkEncoder(window, target.keys(), context.config().sliceBytes());
-        var fingerprintEncoder =
-                new FingerprintEncoder(window, target.keys().getFingerprintsKey(window.getFirstIndex()));
+        ChunkEncoder workerEncoder = Objects.requireNonNull(encoder);
+        FingerprintEncoder fingerprintEncoder = encoding
+                ? null
+                : new FingerprintEncoder(window, target.keys().getFingerprintsKey(window.getFirstIndex()));
         List<ByteBuf> workerEntries = entries;
         entries = List.of();
         encoding = true;
         EventLoop loop = context.loop();
         target.workers().execute(() -> {
             try {
-                EncodedObject fingerprintObject = fingerprintEncoder.encodeObject(workerEntries);
-                List<Chunk> chunks = encoder.encodeChunks(loop.getAllocator(), workerEntries);
-                loop.execute(() -> uploadChunks(chunks, fingerprintObject));
+                EncodedObject fingerprintObject =
+                        fingerprintEncoder == null ? null : fingerprintEncoder.encodeObject(workerEntries);
+                List<Chunk> chunks = workerEncoder.encodeChunks(loop.getAllocator(), workerEntries);
+                List<ByteBuf> retainedEntries = workerEncoder.hasNextBatch()
+                        ? workerEntries.stream().map(ByteBuf::retain).toList()
+                        : List.of();
+                loop.execute(() -> {
+                    retainEntries(retainedEntries);
+                    uploadChunks(chunks, fingerprintObject);
+                });
             } catch (RuntimeException | OutOfMemoryError failure) {
                 loop.execute(() -> {
                     throw new IllegalStateException(
@@ -195,6 +210,17 @@ final class WindowUpload {
                 workerEntries.forEach(ByteBuf::release);
             }
         });
+    }
+
+    /** Takes over the entries for the next batch, which are none after the last. */
+    private void retainEntries(List<ByteBuf> retainedEntries) {
+        if (cancelled) {
+            retainedEntries.forEach(ByteBuf::release);
+        } else if (retainedEntries.isEmpty()) {
+            encoder = null;
+        } else {
+            entries = retainedEntries;
+        }
     }
 
     /** The fingerprint object is uploaded like a chunk without slices. Its key never moves to another bucket. */
@@ -331,9 +357,15 @@ final class WindowUpload {
         unsentChunks.removeIf(unsent -> unsent.objectKey().equals(chunk.objectKey()));
         chunk.content().release();
         confirmIfAllStored();
-        if (unsentChunks.isEmpty()) {
+        if (!unsentChunks.isEmpty()) {
+            return;
+        }
+        cancelKeyTimer();
+        if (encoder != null) {
+            repeated = false;
+            encodeEntries();
+        } else {
             complete = true;
-            cancelKeyTimer();
             completionCallback.accept(this);
         }
     }
