@@ -60,12 +60,12 @@ class SqlViewIT {
 
         assertThat(
                         queryOldDuckDb(
-                                "",
+                                "fleet",
                                 "SELECT count(*) FROM fleet WHERE key = 'region-2/truck-7'::BLOB AND value LIKE '%alarm%'",
                                 "SELECT value || ' ' || hex(value_bytes) FROM fleet WHERE key >= 'region-3'::BLOB AND value LIKE '%xFF%'"))
                 .containsExactly("11", "a\\xFF\\x00 61FF00");
         assertThat(queryOldDuckDb(
-                        " --key-prefix region-2/",
+                        "fleet --key-prefix region-2/",
                         "SELECT count(*) FROM fleet WHERE value LIKE '%alarm%'",
                         "SELECT count(*) FROM fleet WHERE (value->>'state') = 'alarm'"))
                 .containsExactly("417", "417");
@@ -91,6 +91,11 @@ class SqlViewIT {
 
         assertThat(history.queryView(commands, "typed", "", expression))
                 .containsExactly("0", "1 1.5 ok", "2 1.5 ok wrong_type");
+        assertThat(queryOldDuckDb(
+                        "typed",
+                        "SELECT count(*) FROM typed WHERE decode_status.speed = 'ok'",
+                        "SELECT count(*) FROM typed WHERE decode_status.\"order\" <> 'ok'"))
+                .containsExactly("2", "1");
     }
 
     @Test
@@ -123,9 +128,9 @@ class SqlViewIT {
     }
 
     /** Runs DuckDB 1.5.1 in another process, because this one has a later version, and returns one value for each query. */
-    private static List<String> queryOldDuckDb(String viewOptions, String... queries) throws IOException {
+    private static List<String> queryOldDuckDb(String viewArguments, String... queries) throws IOException {
         String view = commands.runCommand(
-                        "stream sql fleet --object-store-dir " + cluster.getObjectStoreDirectory() + viewOptions)
+                        "stream sql " + viewArguments + " --object-store-dir " + cluster.getObjectStoreDirectory())
                 .output();
         Stream<String> command = Stream.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),

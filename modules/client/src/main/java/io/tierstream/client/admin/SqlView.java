@@ -63,11 +63,14 @@ record SqlView(
     private static final String NULL_COLUMN = "NULL::%2$s AS \"%1$s\"";
     private static final String NULL_STATUS = "NULL::%s AS decode_status";
 
+    /** Keeps a filter on a field out of the scan, where DuckDB 1.5.1 fails on a chunk without the struct. */
+    private static final String STATUS = "CASE WHEN decode_status IS NOT NULL THEN decode_status END AS decode_status";
+
     /** Returns a script. A stream name contains no quote. */
     String formatStatement() {
         String select = files.isEmpty()
                 ? EMPTY_SELECT + formatDeclaredColumns(NULL_COLUMN, NULL_STATUS) + "\nWHERE false"
-                : "SELECT " + COLUMNS + formatDeclaredColumns("\"%s\"", "decode_status") + "\nFROM " + formatSource()
+                : "SELECT " + COLUMNS + formatDeclaredColumns("\"%s\"", STATUS) + "\nFROM " + formatSource()
                         + "\nWHERE " + String.join("\n  AND ", getConditions());
         return DECODE_MACRO + "CREATE OR REPLACE VIEW \"" + start.stream().name() + "\" AS\n" + select + ";";
     }
