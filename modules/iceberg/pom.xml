@@ -39,5 +39,10 @@
             <artifactId>duckdb_jdbc</artifactId>
             <scope>test</scope>
         </dependency>
+        <dependency>
+            <groupId>io.tierstream</groupId>
+            <artifactId>tierstream-testkit</artifactId>
+            <scope>test</scope>
+        </dependency>
     </dependencies>
 </project>

@@ -6,7 +6,10 @@ import io.tierstream.client.admin.TieredCut.UnsharedCut;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.StreamStarts;
+import io.tierstream.protocol.message.ClockMessage.ClusterTimeReading;
+import io.tierstream.protocol.message.ClockMessage.GetClusterTime;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.IcebergMessage.ChunkChange;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChanges;
 import io.tierstream.protocol.message.IcebergMessage.CompareProgress;
 import io.tierstream.protocol.message.IcebergMessage.GetChunkChanges;
@@ -25,6 +28,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,6 +40,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -86,6 +91,19 @@ class ClusterSource {
                         .thenAccept(result -> results.put(id, resultMapper.apply(result))))
                 .toList()));
         return results;
+    }
+
+    /** Returns the cluster time, or with a positive {@code age} a time before which everything has that age. */
+    long fetchTimeMillis(Duration age) {
+        var request = new GetClusterTime(TimeUnit.MICROSECONDS.convert(age));
+        return runOnLoop(() -> cluster.callController(request, ClusterTimeReading.class))
+                        .timeMicros()
+                / 1000;
+    }
+
+    int fetchFeatureLevel() {
+        return runOnLoop(() -> CompletableFuture.completedFuture(
+                cluster.getViewTracker().getView().featureLevel()));
     }
 
     UnsharedCut resolveCut(Layout layout) {
@@ -157,6 +175,8 @@ class ClusterSource {
             }
         });
         removedChunks.keySet().forEach(addedKeys::remove);
+        boolean hasGap =
+                logs.values().stream().anyMatch(log -> log.changes().contains(ChunkChange.SHARED_SLICES_DROPPED));
         List<Long> discardedIds = callContainer(
                         layout.homeContainerId(), new GetDiscardedSegments(stream.streamId()), SegmentIds.class)
                 .segmentIds();
@@ -169,15 +189,14 @@ class ClusterSource {
                 complete,
                 addedKeys,
                 removedChunks,
-                continuous ? loggedKeys : null,
+                continuous && !hasGap ? loggedKeys : null,
                 getEndSequences(logs),
                 fetchLogPositions(layout),
                 cut.laterTails());
     }
 
     /** A log that does not fit in {@code memory} is returned like one that its container cannot continue. */
-    private Map<Integer, ChunkChanges> fetchLogs(
-            Layout layout, Map<Integer, Long> sequences, TableMemory.Reservation memory) {
+    Map<Integer, ChunkChanges> fetchLogs(Layout layout, Map<Integer, Long> sequences, TableMemory.Reservation memory) {
         return callContainers(
                 layout.containerIds(),
                 id -> new GetChunkChanges(layout.stream().streamId(), sequences.getOrDefault(id, 0L)),

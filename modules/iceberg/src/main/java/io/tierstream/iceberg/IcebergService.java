@@ -155,7 +155,12 @@ public final class IcebergService implements ConnectionHandler {
         if (tenure == null && owner.nodeId() == self.nodeId() && owner.incarnation() == self.incarnation()) {
             var client = new ClusterClient(loop, List.of(self.address()), REQUEST_TIMEOUT);
             var publisher = new TablePublisher(
-                    config, client, view.clusterId(), () -> containerCount, bucketByEpoch.apply(owner.epoch()));
+                    config,
+                    new ClusterSource(client),
+                    loop.getProblemRegistry(),
+                    view.clusterId(),
+                    () -> containerCount,
+                    bucketByEpoch.apply(owner.epoch()));
             tenure = new Tenure(owner.epoch(), client, publisher);
         }
         if (tenure != null) {

@@ -3,9 +3,12 @@ package io.tierstream.iceberg;
 import io.tierstream.chunk.ChunkMetadata;
 import io.tierstream.chunk.ChunkMetadata.PositionColumn;
 import io.tierstream.chunk.ChunkMetadata.SliceStatistics;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 
 /**
@@ -16,6 +19,11 @@ import java.util.function.LongConsumer;
  * @param discardedSegmentIds the segments that restores have left out
  */
 record RowSelection(long startMicros, SortedMap<Long, Long> endOffsets, NavigableSet<Long> discardedSegmentIds) {
+    static final RowSelection ALL = new RowSelection(
+            Long.MIN_VALUE,
+            Collections.unmodifiableSortedMap(new TreeMap<>(Map.of(Long.MAX_VALUE, 0L))),
+            Collections.emptyNavigableSet());
+
     /** Returns whether {@code slice} has events that follow the cut, and that a later snapshot may show. */
     boolean hasLaterEvents(SliceStatistics slice) {
         return !isGone(slice) && slice.offsets().max() >= getEndOffset(endOffsets, slice.segmentId());

@@ -1,7 +1,6 @@
 package io.tierstream.iceberg;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,9 +13,11 @@ import org.apache.iceberg.util.JsonUtil;
  * Lists the snapshots of a version, oldest first, so that an incremental reader gets every row once or fails. Such a reader returns the
  * files that each {@code append} adds, whole, and skips a {@code replace}.
  *
- * <p>A version therefore adds an {@code append} of the chunks with new events, and then its real snapshot as a {@code replace}. A
+ * <p>A version therefore adds an {@code append} of the rows that it newly shows, and then its real snapshot as a {@code replace}. A
  * history that lacks the table's beginning starts with an {@code overwrite} of a parent with the same files. A reader would take a lone
  * first snapshot for the whole history, whereas it refuses to pass from a parent to an overwrite.
+ *
+ * <p>Readers compare the times of snapshots, so those are cluster times, and increase. The library would use the node's wall clock.
  */
 final class SnapshotHistory {
     /** Bounds the metadata file to about 5 MB, for a stream that is flushed more often than once a second. */
@@ -25,7 +26,8 @@ final class SnapshotHistory {
     private SnapshotHistory() {}
 
     /** Returns a history that no incremental reader can continue from an earlier one. */
-    static List<Snapshot> restartHistory(Snapshot snapshot) {
+    static List<Snapshot> restartHistory(Snapshot original, long timeMillis) {
+        Snapshot snapshot = editSnapshot(original, json -> json.put("timestamp-ms", timeMillis));
         long parentId = snapshot.snapshotId() ^ 1;
         Snapshot parent = editSnapshot(snapshot, json -> {
             json.put("snapshot-id", parentId).put("sequence-number", snapshot.sequenceNumber() - 1);
@@ -41,20 +43,22 @@ final class SnapshotHistory {
 
     /** Both {@code append} and {@code snapshot} were derived from the last of {@code earlier}, or from an empty table. */
     static List<Snapshot> extendHistory(
-            List<Snapshot> earlier, Snapshot append, Snapshot snapshot, Duration retention) {
-        List<Snapshot> history =
-                new ArrayList<>(expireSnapshots(earlier, append.timestampMillis() - retention.toMillis()));
+            List<Snapshot> earlier, Snapshot append, Snapshot snapshot, HistoryContext context) {
+        long timeMillis = Math.max(
+                context.fetchTimeMillis(),
+                earlier.isEmpty() ? 0 : earlier.getLast().timestampMillis() + 1);
+        List<Snapshot> history = new ArrayList<>(expireSnapshots(earlier, context.fetchExpiryTimeMillis()));
         if (!history.isEmpty()) {
             // Only the current snapshot keeps its summary, which can be long.
             history.add(editSnapshot(
                     history.removeLast(),
                     json -> json.withObjectProperty("summary").retain("operation")));
         }
-        history.add(append);
+        history.add(editSnapshot(append, json -> json.put("timestamp-ms", timeMillis)));
         history.add(editSnapshot(snapshot, json -> {
             json.put("parent-snapshot-id", append.snapshotId())
                     .put("sequence-number", snapshot.sequenceNumber() + 1)
-                    .put("timestamp-ms", append.timestampMillis() + 1);
+                    .put("timestamp-ms", timeMillis + 1);
             json.withObjectProperty("summary").put("operation", DataOperations.REPLACE);
         }));
         return history;
@@ -71,7 +75,8 @@ final class SnapshotHistory {
         if (index == 0) {
             return history;
         }
-        List<Snapshot> retained = new ArrayList<>(restartHistory(history.get(index - 1)));
+        Snapshot lastExpired = history.get(index - 1);
+        List<Snapshot> retained = new ArrayList<>(restartHistory(lastExpired, lastExpired.timestampMillis()));
         retained.addAll(history.subList(index, history.size()));
         return retained;
     }

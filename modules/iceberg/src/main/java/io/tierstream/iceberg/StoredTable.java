@@ -2,6 +2,7 @@ package io.tierstream.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierstream.chunk.PositionDeleteWriter;
 import io.tierstream.protocol.message.IcebergMessage.TableVersion;
 import io.tierstream.protocol.model.Bytes;
@@ -36,6 +37,7 @@ import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
+import org.apache.iceberg.util.JsonUtil;
 
 /**
  * One version of a table in the bucket, and the commit of the next. Its current snapshot has one manifest list, so that neither its size nor
@@ -47,7 +49,7 @@ final class StoredTable implements TableOperations {
     private final int version;
     private final TableMetadata metadata;
 
-    /** The manifests and manifest lists that were written for the next version, and that no stored version names. */
+    /** The manifests, manifest lists and excerpts that were written for the next version, and that no stored version names. */
     private final Set<String> stagedKeys;
 
     private StoredTable(BlockingBucket bucket, TableKeys keys, int version, TableMetadata metadata) {
@@ -88,14 +90,14 @@ final class StoredTable implements TableOperations {
     /** Returns this version with a current schema that has {@code columns}, in memory only. */
     StoredTable withColumns(List<DeclaredColumn> columns) {
         Schema schema = TableSchema.createSchema(columns);
+        if (schema.sameSchema(metadata.schema())) {
+            return new StoredTable(bucket, keys, version, metadata);
+        }
         int lastColumnId = Math.max(metadata.lastColumnId(), schema.highestFieldId());
-        return new StoredTable(
-                bucket,
-                keys,
-                version,
-                TableMetadata.buildFrom(metadata)
-                        .setCurrentSchema(schema, lastColumnId)
-                        .build());
+        // Modifying the stored metadata would compare its snapshot log with the wall clock.
+        TableMetadata.Builder builder =
+                copyDefinition().setCurrentSchema(schema, lastColumnId).setProperties(metadata.properties());
+        return new StoredTable(bucket, keys, version, addHistory(builder, metadata.snapshots()));
     }
 
     boolean hasSnapshot() {
@@ -126,12 +128,20 @@ final class StoredTable implements TableOperations {
         return TableSchema.describeDeletes(bucket.getUrl(key), content.length, hiddenRows.getRowCount(), chunk);
     }
 
+    /** Stores a data file of the next version's {@code append}, and returns its key. */
+    String writeExcerpt(byte[] content) {
+        String key = keys.createExcerptKey(version + 1);
+        stagedKeys.add(key);
+        bucket.writeObject(key, content);
+        return key;
+    }
+
     /** Passes on the delete files of the current snapshot, which must exist. */
     void visitDeleteFiles(Consumer<DeleteFile> visitor) {
         visitDeleteFiles(metadata.currentSnapshot().deleteManifests(io()), visitor);
     }
 
-    /** Returns the keys of the manifest lists, the manifests and the delete files of all snapshots. */
+    /** Returns the keys of the manifest lists, the manifests, the delete files and the excerpts of all snapshots. */
     Set<String> collectUsedKeys() {
         Set<String> usedKeys = new HashSet<>();
         // A snapshot caches its manifests, so copies are read.
@@ -139,6 +149,10 @@ final class StoredTable implements TableOperations {
             Snapshot snapshot = SnapshotParser.fromJson(SnapshotParser.toJson(stored));
             usedKeys.add(BlockingBucket.getKey(snapshot.manifestListLocation()));
             for (ManifestFile manifest : snapshot.allManifests(io())) {
+                if (snapshot.summary().containsKey(AppendBuilder.HAS_EXCERPTS)
+                        && manifest.snapshotId() == snapshot.snapshotId()) {
+                    addDataKeys(manifest, usedKeys);
+                }
                 if (usedKeys.add(BlockingBucket.getKey(manifest.path()))
                         && manifest.content() == ManifestContent.DELETES) {
                     visitDeleteFiles(List.of(manifest), file -> usedKeys.add(BlockingBucket.getKey(file.location())));
@@ -146,6 +160,14 @@ final class StoredTable implements TableOperations {
             }
         }
         return usedKeys;
+    }
+
+    private void addDataKeys(ManifestFile manifest, Set<String> usedKeys) {
+        try (var files = ManifestFiles.read(manifest, io(), metadata.specsById())) {
+            files.forEach(file -> usedKeys.add(BlockingBucket.getKey(file.location())));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     private void visitDeleteFiles(List<ManifestFile> manifests, Consumer<DeleteFile> visitor) {
@@ -247,10 +269,29 @@ final class StoredTable implements TableOperations {
     }
 
     private TableMetadata createStoredMetadata(List<Snapshot> history, TableProgress progress) {
-        TableMetadata.Builder builder = copyDefinition().setProperties(progress.formatProperties());
+        return addHistory(copyDefinition().setProperties(progress.formatProperties()), history);
+    }
+
+    /** The builder would take the time of the update from the wall clock, and refuse a snapshot that is later. */
+    private static TableMetadata addHistory(TableMetadata.Builder builder, List<Snapshot> history) {
+        if (history.isEmpty()) {
+            return builder.build();
+        }
         history.forEach(builder::addSnapshot);
-        return builder.setBranchSnapshot(history.getLast().snapshotId(), SnapshotRef.MAIN_BRANCH)
-                .build();
+        Snapshot current = history.getLast();
+        return JsonUtil.parse(TableMetadataParser.toJson(builder.build()), node -> {
+            var json = (ObjectNode) node;
+            json.put("last-updated-ms", current.timestampMillis()).put("current-snapshot-id", current.snapshotId());
+            json.putObject("refs")
+                    .putObject(SnapshotRef.MAIN_BRANCH)
+                    .put("snapshot-id", current.snapshotId())
+                    .put("type", "branch");
+            json.putArray("snapshot-log")
+                    .addObject()
+                    .put("timestamp-ms", current.timestampMillis())
+                    .put("snapshot-id", current.snapshotId());
+            return TableMetadataParser.fromJson(json);
+        });
     }
 
     private TableMetadata createStagedMetadata(Snapshot snapshot) {

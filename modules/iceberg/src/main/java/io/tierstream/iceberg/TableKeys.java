@@ -58,6 +58,10 @@ record TableKeys(String streamName, long streamId) {
         return getLocationKey() + "/deletes/" + version + "-" + UUID.randomUUID() + ".parquet";
     }
 
+    String createExcerptKey(int version) {
+        return getLocationKey() + "/excerpts/" + version + "-" + UUID.randomUUID() + ".parquet";
+    }
+
     /** Returns the key of the object that says that the stream has been deleted. */
     String getTombstoneKey() {
         return getLocationKey() + "/deleted";

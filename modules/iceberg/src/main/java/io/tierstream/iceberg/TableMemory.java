@@ -50,6 +50,11 @@ final class TableMemory {
             }
         }
 
+        /** Runs {@code task}, which holds {@code byteCount} bytes twice, within the limit of {@link #runWithFooter}. */
+        <T> T runWithCopy(int byteCount, Supplier<T> task) {
+            return runWithFooter(byteCount / (FOOTER_EXPANSION_FACTOR / 2), task);
+        }
+
         boolean tryReserveBytes(long byteCount) {
             synchronized (TableMemory.this) {
                 if (closed || reservedBytes + byteCount > heapBytes / 8 || totalBytes + byteCount > heapBytes / 4) {

@@ -1,6 +1,7 @@
 package io.tierstream.iceberg;
 
 import io.tierstream.protocol.message.IcebergMessage.LogPosition;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.Function;
@@ -13,20 +14,23 @@ import org.apache.iceberg.util.PropertyUtil;
  * @param sequences for each container, the end of the changes that the table reflects
  * @param logPositions for each container, a prefix of its log with everything that the table reflects
  * @param pendingChunks the chunks with events that follow the cut, each with one of its append times
+ * @param unappendedChunks the chunks with slices that no {@code append} has yet, each with its {@linkplain AppendBuilder mask}. Compaction may have removed them.
  */
 record TableProgress(
         String clusterId,
         long startMicros,
         Map<Integer, Long> sequences,
         Map<Integer, LogPosition> logPositions,
-        Map<String, Long> pendingChunks) {
-    static final TableProgress NONE = new TableProgress("", Long.MIN_VALUE, Map.of(), Map.of(), Map.of());
+        Map<String, Long> pendingChunks,
+        Map<String, BigInteger> unappendedChunks) {
+    static final TableProgress NONE = new TableProgress("", Long.MIN_VALUE, Map.of(), Map.of(), Map.of(), Map.of());
 
     private static final String CLUSTER_ID = "tierstream.cluster-id";
     private static final String START_MICROS = "tierstream.start-micros";
     private static final String SEQUENCES = "tierstream.change-sequences";
     private static final String LOG_POSITIONS = "tierstream.log-positions";
     private static final String PENDING_CHUNKS = "tierstream.pending-chunks";
+    private static final String UNAPPENDED_CHUNKS = "tierstream.unappended-chunks";
 
     static TableProgress parseProperties(Map<String, String> properties) {
         return new TableProgress(
@@ -34,7 +38,14 @@ record TableProgress(
                 PropertyUtil.propertyAsLong(properties, START_MICROS, Long.MIN_VALUE),
                 parsePairs(properties.getOrDefault(SEQUENCES, ""), Integer::valueOf, Long::valueOf),
                 parsePairs(properties.getOrDefault(LOG_POSITIONS, ""), Integer::valueOf, TableProgress::parsePosition),
-                parsePairs(properties.getOrDefault(PENDING_CHUNKS, ""), key -> key, Long::valueOf));
+                parsePairs(properties.getOrDefault(PENDING_CHUNKS, ""), key -> key, Long::valueOf),
+                parsePairs(
+                        properties.getOrDefault(UNAPPENDED_CHUNKS, ""), key -> key, mask -> new BigInteger(mask, 16)));
+    }
+
+    /** Returns whether a later version has rows to add without any further change of the chunks. */
+    boolean hasLaterRows() {
+        return !pendingChunks.isEmpty() || !unappendedChunks.isEmpty();
     }
 
     Map<String, String> formatProperties() {
@@ -43,7 +54,8 @@ record TableProgress(
                 START_MICROS, Long.toString(startMicros),
                 SEQUENCES, formatPairs(sequences),
                 LOG_POSITIONS, formatPairs(logPositions, TableProgress::formatPosition),
-                PENDING_CHUNKS, formatPairs(pendingChunks));
+                PENDING_CHUNKS, formatPairs(pendingChunks),
+                UNAPPENDED_CHUNKS, formatPairs(unappendedChunks, mask -> mask.toString(16)));
     }
 
     /** Returns {@code KEY:VALUE,...}. No key contains either separator. */

@@ -1,6 +1,5 @@
 package io.tierstream.iceberg;
 
-import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.protocol.message.IcebergMessage;
 import io.tierstream.protocol.message.IcebergMessage.ChangedStream;
 import io.tierstream.protocol.message.IcebergMessage.ChangedStreams;
@@ -21,11 +20,14 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -62,6 +64,9 @@ final class TablePublisher {
     private final ExecutorService compactionExecutor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("table-compaction-", 0).factory());
 
+    /** A permit starts the next round of {@link #startChangedStreams} before its interval has ended. */
+    private final Semaphore earlyRounds = new Semaphore(0);
+
     /** Null until the tables have been listed. Confined to the thread of {@link #verifyTables}. */
     private @Nullable Set<TableKeys> unverifiedTables;
 
@@ -71,20 +76,25 @@ final class TablePublisher {
 
     TablePublisher(
             TableConfig config,
-            ClusterClient client,
+            ClusterSource cluster,
+            ProblemRegistry problems,
             String clusterId,
             IntSupplier containerCount,
             ObjectStore objectStore) {
-        this.cluster = new ClusterSource(client);
+        this.cluster = cluster;
         this.containerCount = containerCount;
-        this.problemReporter = client.getLoop().getProblemRegistry().createReporter(ProblemCode.TABLE_BEHIND);
+        this.problemReporter = problems.createReporter(ProblemCode.TABLE_BEHIND);
         var bucket = new BlockingBucket(objectStore);
         var locks = new TableLocks();
         this.writer = new TableWriter(cluster, clusterId, bucket, locks, fileExecutor, config.deletionDelay());
         this.cleaner = new TableCleaner(bucket, locks);
-        repeatTask(config.interval(), this::startChangedStreams);
-        repeatTask(config.interval(), () -> runTask("listing the tables", () -> verifyTables(bucket)));
-        repeatTask(Collections.max(List.of(config.interval(), config.deletionDelay())), this::deleteOldFiles);
+        repeatTask(config.interval(), earlyRounds, this::startChangedStreams);
+        repeatTask(
+                config.interval(), new Semaphore(0), () -> runTask("listing the tables", () -> verifyTables(bucket)));
+        repeatTask(
+                Collections.max(List.of(config.interval(), config.deletionDelay())),
+                new Semaphore(0),
+                this::deleteOldFiles);
     }
 
     CompletableFuture<Message> loadTable(String streamName) {
@@ -97,8 +107,22 @@ final class TablePublisher {
 
     private CompletableFuture<Message> startFlush(String streamName) {
         return CompletableFuture.supplyAsync(() -> writer.compactTieredEvents(streamName), compactionExecutor)
-                .thenAcceptAsync(writer::publishTieredEvents, requestExecutor)
+                .thenAcceptAsync(this::publishTieredEvents, requestExecutor)
                 .thenApply(_ -> new Success());
+    }
+
+    /** A flush ends the failures of its table, and suggests that the cause of any others has ended too. */
+    private void publishTieredEvents(TableKeys keys) {
+        writer.publishTieredEvents(keys);
+        failuresByTask.remove(getUpdateTaskName(keys));
+        updateProblem();
+        if (findRepeatedFailure().isPresent()) {
+            earlyRounds.release();
+        }
+    }
+
+    private static String getUpdateTaskName(TableKeys keys) {
+        return "updating " + keys.getLocationKey();
     }
 
     /** Interrupts the threads without waiting. A commit that they still make is as valid as any other. */
@@ -109,7 +133,8 @@ final class TablePublisher {
         problemReporter.clearProblem();
     }
 
-    private void startChangedStreams() {
+    /** Runs one round. Rounds must not overlap. */
+    void startChangedStreams() {
         Set<String> taskNames = new HashSet<>();
         Set<TableKeys> changedTables = new HashSet<>();
         Map<TableKeys, List<Integer>> containerIdsByDeletedTable = new HashMap<>();
@@ -135,7 +160,7 @@ final class TablePublisher {
             });
         });
         for (TableKeys keys : changedTables) {
-            String taskName = "updating " + keys.getLocationKey();
+            String taskName = getUpdateTaskName(keys);
             List<Integer> containerIds = containerIdsByDeletedTable.get(keys);
             taskNames.add(taskName);
             startTask(
@@ -212,17 +237,25 @@ final class TablePublisher {
     }
 
     private synchronized void updateProblem() {
-        failuresByTask.values().stream()
-                .filter(failure -> !closed && failure.count >= FAILURES_PER_PROBLEM)
-                .findAny()
+        findRepeatedFailure()
+                .filter(_ -> !closed)
                 .ifPresentOrElse(
                         failure -> problemReporter.raiseProblem(failure.message), problemReporter::clearProblem);
     }
 
-    private void repeatTask(Duration delay, Runnable task) {
+    private Optional<TaskFailure> findRepeatedFailure() {
+        return failuresByTask.values().stream()
+                .filter(failure -> failure.count >= FAILURES_PER_PROBLEM)
+                .findAny();
+    }
+
+    /** A permit of {@code earlyStarts} ends the delay. */
+    private void repeatTask(Duration delay, Semaphore earlyStarts, Runnable task) {
         timers.submit(() -> {
             while (!timers.isShutdown()) {
-                Thread.sleep(delay);
+                if (earlyStarts.tryAcquire(delay.toNanos(), TimeUnit.NANOSECONDS)) {
+                    earlyStarts.drainPermits();
+                }
                 task.run();
             }
             return true;

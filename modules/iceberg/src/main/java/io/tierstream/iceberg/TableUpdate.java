@@ -1,15 +1,12 @@
 package io.tierstream.iceberg;
 
-import io.netty.buffer.ByteBuf;
 import io.tierstream.chunk.ChunkMetadata;
 import io.tierstream.chunk.ChunkMetadata.Bounds;
 import io.tierstream.chunk.ChunkMetadata.SliceStatistics;
 import io.tierstream.chunk.PositionDeleteWriter;
-import io.tierstream.protocol.model.ErrorCode;
-import io.tierstream.protocol.model.TierstreamException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -22,10 +19,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestFile;
@@ -34,7 +29,6 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.ManifestEvaluator;
@@ -52,8 +46,8 @@ final class TableUpdate {
 
     static final String END_OFFSETS = "tierstream.end-offsets";
 
-    /** Covers the footer of about 80 slices. */
-    private static final int TAIL_BYTES = 64 << 10;
+    /** Earlier writers append a chunk when it is logged, and would discard {@link TableProgress#unappendedChunks}. */
+    private static final int DEFERRED_APPEND_LEVEL = 5;
 
     /** The heap for a delete file or a pending chunk, including the copies in the table's properties. */
     private static final int RETAINED_FILE_BYTES = 2 << 10;
@@ -67,6 +61,7 @@ final class TableUpdate {
     private final TableMemory.Reservation memory;
     private final Map<String, Long> pendingChunks = new TreeMap<>();
 
+    private final Map<String, BigInteger> pendingMasks = new TreeMap<>();
     private final List<QueuedFile> queuedFiles = new ArrayList<>();
 
     /** The changes that {@link #staged} lacks. */
@@ -86,13 +81,16 @@ final class TableUpdate {
     /**
      * What a chunk is in the base and in the next version; null where it is absent.
      *
-     * @param pendingTimeMicros one of its append times if it has events that follow the cut
+     * @param pending null unless it has events that follow the cut
      */
     private record FileChange(
             String key,
             @Nullable TableFile before,
             @Nullable TableFile after,
-            @Nullable Long pendingTimeMicros) {}
+            @Nullable PendingChunk pending) {}
+
+    /** One of a chunk's append times, and its {@linkplain AppendBuilder#computeMask mask}. */
+    private record PendingChunk(long timeMicros, BigInteger mask) {}
 
     /** {@code executor} runs the reads and writes of single files. The update consumes the added keys of {@code changes}. */
     TableUpdate(
@@ -111,16 +109,28 @@ final class TableUpdate {
         this.staged = base;
     }
 
-    /** {@code snapshotRetention} is the time for which incremental readers can continue, or 0 for none. */
-    StoredTable commitVersion(Duration snapshotRetention) {
+    StoredTable commitVersion(HistoryContext context) {
+        boolean incremental = !context.retention().isZero();
+        boolean deferred = incremental
+                && (context.featureLevel() >= DEFERRED_APPEND_LEVEL
+                        || !progress.unappendedChunks().isEmpty());
         List<Snapshot> history;
+        Map<String, BigInteger> unappendedChunks;
         try {
-            List<String> appendedKeys = snapshotRetention.isZero() ? null : listAppendedKeys();
+            Map<String, BigInteger> candidates = incremental ? listAppendCandidates() : null;
             Snapshot snapshot = createSnapshot();
-            Snapshot append = appendedKeys == null || unloggedChange ? null : tryCreateAppend(appendedKeys);
-            history = append == null
-                    ? SnapshotHistory.restartHistory(snapshot)
-                    : SnapshotHistory.extendHistory(base.current().snapshots(), append, snapshot, snapshotRetention);
+            AppendBuilder.Append append = candidates == null || unloggedChange
+                    ? null
+                    : new AppendBuilder(bucket, executor, base, deferred ? selection : RowSelection.ALL, memory)
+                            .tryCreateAppend(candidates);
+            if (append == null) {
+                history = SnapshotHistory.restartHistory(snapshot, context.fetchTimeMillis());
+                unappendedChunks = deferred ? pendingMasks : Map.of();
+            } else {
+                history =
+                        SnapshotHistory.extendHistory(base.current().snapshots(), append.snapshot(), snapshot, context);
+                unappendedChunks = append.unappendedChunks();
+            }
         } catch (RuntimeException exception) {
             base.deleteStagedFiles();
             throw exception;
@@ -132,11 +142,12 @@ final class TableUpdate {
                         selection.startMicros(),
                         changes.sequences(),
                         changes.logPositions(),
-                        pendingChunks));
+                        pendingChunks,
+                        unappendedChunks));
     }
 
-    /** Returns the chunks that have each new event once and no other, or null if they are unknown or more than one batch. */
-    private @Nullable List<String> listAppendedKeys() {
+    /** Returns the chunks that have each unappended event once, with their masks, or null if they are unknown or more than one batch. */
+    private @Nullable Map<String, BigInteger> listAppendCandidates() {
         Set<String> loggedKeys = changes.loggedKeys();
         boolean wholeHistory = !base.hasSnapshot()
                 && changes.complete()
@@ -150,32 +161,9 @@ final class TableUpdate {
         } else {
             return null;
         }
-        List<String> appendedKeys = keys.limit(memory.getBatchSize() + 1L).toList();
-        return appendedKeys.size() > memory.getBatchSize() ? null : appendedKeys;
-    }
-
-    /** Returns null if a chunk cannot be read. It has been removed, so the table does not need it. */
-    private @Nullable Snapshot tryCreateAppend(List<String> keys) {
-        AppendFiles append = base.openTable().newFastAppend();
-        try {
-            Blocking.mapInParallel(executor, keys, key -> {
-                        long sizeBytes = bucket.getObjectSize(key);
-                        return readFooter(
-                                key,
-                                sizeBytes,
-                                chunk -> TableSchema.describeChunk(
-                                        bucket.getUrl(key), sizeBytes, chunk.listSlices(), List.of()));
-                    })
-                    .forEach(append::appendFile);
-        } catch (NotFoundException exception) {
-            return null;
-        } catch (TierstreamException exception) {
-            if (exception.getCode() != ErrorCode.OBJECT_NOT_FOUND && exception.getCode() != ErrorCode.DATA_CORRUPT) {
-                throw exception;
-            }
-            return null;
-        }
-        return append.apply();
+        Map<String, BigInteger> candidates = new TreeMap<>(progress.unappendedChunks());
+        keys.limit(memory.getBatchSize() + 1L).forEach(key -> candidates.putIfAbsent(key, BigInteger.ZERO));
+        return candidates.size() > memory.getBatchSize() ? null : candidates;
     }
 
     private Snapshot createSnapshot() {
@@ -220,9 +208,10 @@ final class TableUpdate {
             if (!Objects.equals(change.before, change.after)) {
                 unstagedChanges.add(change);
             }
-            if (change.pendingTimeMicros != null) {
+            if (change.pending != null) {
                 memory.reserveBytes(RETAINED_FILE_BYTES, "the chunks that follow the cut");
-                pendingChunks.put(change.key, change.pendingTimeMicros);
+                pendingChunks.put(change.key, change.pending.timeMicros);
+                pendingMasks.put(change.key, change.pending.mask);
             }
         }
         queuedFiles.clear();
@@ -235,7 +224,7 @@ final class TableUpdate {
                     || changes.removedChunks().containsKey(change.key)
                     || TableSchema.getAppendTimes(change.before.data).min() < selection.startMicros();
         }
-        return (change.after == null && change.pendingTimeMicros == null)
+        return (change.after == null && change.pending == null)
                 || progress.pendingChunks().containsKey(change.key)
                 || (changes.loggedKeys() != null && changes.loggedKeys().contains(change.key));
     }
@@ -318,28 +307,17 @@ final class TableUpdate {
 
     private FileChange selectRows(String key, @Nullable TableFile stored) {
         long sizeBytes = stored == null ? bucket.getObjectSize(key) : stored.data.fileSizeInBytes();
-        return readFooter(key, sizeBytes, chunk -> selectRows(key, stored, sizeBytes, chunk));
-    }
-
-    private <T> T readFooter(String key, long sizeBytes, Function<ChunkMetadata, T> reader) {
-        int tailBytes = (int) Math.min(sizeBytes, TAIL_BYTES);
-        ByteBuf tail = bucket.readRange(key, sizeBytes - tailBytes, tailBytes);
-        int footerBytes = ChunkMetadata.getFooterLength(key, tail);
-        return footerBytes <= tailBytes
-                ? reader.apply(ChunkMetadata.decodeFooter(key, tail))
-                : memory.runWithFooter(
-                        footerBytes,
-                        () -> reader.apply(ChunkMetadata.decodeFooter(
-                                key, bucket.readRange(key, sizeBytes - footerBytes, footerBytes))));
+        return FooterReader.readFooter(
+                bucket, memory, key, sizeBytes, chunk -> selectRows(key, stored, sizeBytes, chunk));
     }
 
     private FileChange selectRows(String key, @Nullable TableFile stored, long sizeBytes, ChunkMetadata chunk) {
         List<SliceStatistics> slices = chunk.listSlices();
-        Long pendingTimeMicros = slices.stream().anyMatch(selection::hasLaterEvents)
-                ? slices.getFirst().appendTimes().min()
+        PendingChunk pending = slices.stream().anyMatch(selection::hasLaterEvents)
+                ? new PendingChunk(slices.getFirst().appendTimes().min(), AppendBuilder.computeMask(slices, selection))
                 : null;
         if (slices.stream().allMatch(selection::hidesWholeSlice)) {
-            return new FileChange(key, stored, null, pendingTimeMicros);
+            return new FileChange(key, stored, null, pending);
         }
         DataFile data = stored == null
                 ? TableSchema.describeChunk(bucket.getUrl(key), sizeBytes, slices, chunk.listDeclaredColumns())
@@ -356,7 +334,7 @@ final class TableUpdate {
             TableFile updated = sameRows
                     ? stored
                     : new TableFile(data, hiddenRows.getRowCount() == 0 ? null : base.writeDeletes(data, hiddenRows));
-            return new FileChange(key, stored, updated, pendingTimeMicros);
+            return new FileChange(key, stored, updated, pending);
         }
     }
 

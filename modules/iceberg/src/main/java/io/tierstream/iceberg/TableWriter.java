@@ -175,7 +175,8 @@ final class TableWriter {
             if (table.hasSnapshot()) {
                 table.commitSnapshots(
                         SnapshotHistory.restartHistory(
-                                table.withoutSnapshot().openTable().newAppend().apply()),
+                                table.withoutSnapshot().openTable().newAppend().apply(),
+                                cluster.fetchTimeMillis(Duration.ZERO)),
                         TableProgress.NONE);
                 bucket.writeObject(keys.getTombstoneKey(), new byte[1]); // The check reads its first byte.
             }
@@ -250,12 +251,12 @@ final class TableWriter {
                                     base.withColumns(layout.stream().config().columns()),
                                     changes,
                                     memory)
-                            .commitVersion(snapshotRetention)
+                            .commitVersion(new HistoryContext(
+                                    snapshotRetention, cluster.fetchFeatureLevel(), cluster::fetchTimeMillis))
                     : base;
         }
         checkBucket(layout.containerIds(), table.hasSnapshot() ? keys.getMetadataKey(table.getVersion()) : null);
-        boolean incomplete =
-                hasTarget(keys) || !table.getProgress().pendingChunks().isEmpty();
+        boolean incomplete = hasTarget(keys) || table.getProgress().hasLaterRows();
         cluster.callContainers(
                 layout.containerIds(),
                 id -> new AcknowledgeChanges(

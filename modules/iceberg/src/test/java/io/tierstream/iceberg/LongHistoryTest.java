@@ -123,7 +123,7 @@ class LongHistoryTest {
                             StoredTable.loadNewest(bucket, KEYS),
                             changes,
                             new TableMemory(2L << 30).openReservation())
-                    .commitVersion(Duration.ofHours(1));
+                    .commitVersion(TableUpdateTest.createContext(Duration.ofHours(1)));
         }
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
@@ -149,7 +149,8 @@ class LongHistoryTest {
                 append.appendManifest(writeManifest(table, TableSchema.SPECS.get(spec.getKey()), times));
             }
         }
-        table.commitSnapshots(SnapshotHistory.restartHistory(append.apply()), TableProgress.NONE);
+        table.commitSnapshots(
+                SnapshotHistory.restartHistory(append.apply(), System.currentTimeMillis()), TableProgress.NONE);
     }
 
     private ManifestFile writeManifest(StoredTable table, PartitionSpec spec, List<Long> times) throws IOException {

@@ -248,7 +248,7 @@ class TableMemoryTest {
             var changes = new StreamChanges(
                     "cluster", selection, complete, addedKeys, removedChunks, null, Map.of(), Map.of(), List.of());
             return new TableUpdate(bucket, executor, loadTable(), changes, memory)
-                    .commitVersion(Duration.ZERO)
+                    .commitVersion(TableUpdateTest.createContext(Duration.ZERO))
                     .current()
                     .currentSnapshot()
                     .summary();

@@ -332,6 +332,11 @@ class TableUpdateTest {
         assertThat(loadTable().hasSnapshot()).isFalse();
     }
 
+    /** Has the feature level at which a chunk is appended when it is logged. {@link IncrementalReadTest} has the later ones. */
+    static HistoryContext createContext(Duration retention) {
+        return new HistoryContext(retention, 4, age -> System.currentTimeMillis() - age.toMillis());
+    }
+
     static long toMicros(String time) {
         return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(time));
     }
@@ -408,7 +413,7 @@ class TableUpdateTest {
                 Map.of(),
                 List.of());
         try (var memory = new TableMemory(2L << 30).openReservation()) {
-            new TableUpdate(bucket, executor, base, changes, memory).commitVersion(snapshotRetention);
+            new TableUpdate(bucket, executor, base, changes, memory).commitVersion(createContext(snapshotRetention));
         }
     }
 

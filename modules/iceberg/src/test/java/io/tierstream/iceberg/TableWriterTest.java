@@ -8,11 +8,13 @@ import io.tierstream.chunk.ChunkWriter;
 import io.tierstream.client.admin.TieredCut.UnsharedCut;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.IcebergMessage.AcknowledgeChanges;
+import io.tierstream.protocol.message.IcebergMessage.ChangedStreams;
 import io.tierstream.protocol.message.IcebergMessage.CheckTableObject;
 import io.tierstream.protocol.message.IcebergMessage.ChunkChanges;
 import io.tierstream.protocol.message.IcebergMessage.CompareProgress;
 import io.tierstream.protocol.message.IcebergMessage.GetChunkChanges;
 import io.tierstream.protocol.message.IcebergMessage.GetLogPosition;
+import io.tierstream.protocol.message.IcebergMessage.ListChangedStreams;
 import io.tierstream.protocol.message.IcebergMessage.LogPosition;
 import io.tierstream.protocol.message.IcebergMessage.ProgressCompared;
 import io.tierstream.protocol.message.IcebergMessage.ProgressStatus;
@@ -25,6 +27,7 @@ import io.tierstream.protocol.model.FutureEventTimes;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.runtime.ProblemRegistry;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -35,8 +38,10 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +75,33 @@ class TableWriterTest {
 
         assertThat(countRows()).isEqualTo(505);
         assertThat(cluster.acknowledgementCount).isEqualTo(5);
+    }
+
+    @Test
+    void aFlushAfterAnOutageEndsTheProblemBeforeTheNextInterval() throws InterruptedException {
+        var problems = new ProblemRegistry();
+        var outage = new AtomicBoolean(true);
+        cluster.changeLister = () -> outage.get()
+                ? CompletableFuture.failedFuture(new TierstreamException(ErrorCode.UNAVAILABLE, "connection refused"))
+                : CompletableFuture.completedFuture(new ChangedStreams(List.of()));
+        var config = new TableConfig(true, Duration.ofHours(1), Duration.ofHours(1));
+        var publisher = new TablePublisher(config, cluster, problems, "cluster", () -> 1, store);
+        try {
+            for (int round = 0; round < 3; round++) {
+                publisher.startChangedStreams();
+            }
+            assertThat(problems.listProblems(1)).hasSize(1);
+            outage.set(false);
+
+            publisher.publishTable(KEYS.streamName()).join();
+
+            for (int attempt = 0; attempt < 3000 && !problems.listProblems(1).isEmpty(); attempt++) {
+                Thread.sleep(10);
+            }
+            assertThat(problems.listProblems(1)).isEmpty();
+        } finally {
+            publisher.close();
+        }
     }
 
     @Test
@@ -331,6 +363,7 @@ class TableWriterTest {
         private LogPosition position = new LogPosition(1, -1, 10);
         private ProgressStatus otherPositionStatus = ProgressStatus.FOREIGN;
         private Consumer<Message> requestObserver = _ -> {};
+        private Supplier<CompletableFuture<Message>> changeLister = CompletableFuture::new;
         private boolean bucketIncomplete;
         private boolean changed;
         private int acknowledgementCount;
@@ -344,6 +377,16 @@ class TableWriterTest {
 
         FakeClusterSource() {
             super(null);
+        }
+
+        @Override
+        long fetchTimeMillis(Duration age) {
+            return System.currentTimeMillis() - age.toMillis();
+        }
+
+        @Override
+        int fetchFeatureLevel() {
+            return 5;
         }
 
         void tierBusyEvents(int eventCount) {
@@ -378,10 +421,13 @@ class TableWriterTest {
                     Long.MIN_VALUE);
         }
 
-        /** Receives only compaction requests. */
+        /** Receives only compaction requests and listings of the changed streams. */
         @Override
         <T extends Message> CompletableFuture<T> startContainerCall(
                 int containerId, Message request, Class<T> resultType) {
+            if (request instanceof ListChangedStreams) {
+                return changeLister.get().thenApply(resultType::cast);
+            }
             int eventCount = Math.min(sharedEventCount, maxCompactedEventCount);
             if (eventCount > 0) {
                 addChunk("/compacted-" + compactedEndOffset, QUIET_SEGMENT_ID, compactedEndOffset, eventCount);

@@ -66,6 +66,9 @@ public sealed interface IcebergMessage extends Message {
     record ChunkChange(Kind kind, String objectKey, long appendTimeMicros) {
         public static final ChunkChange SELECTION_CHANGED = new ChunkChange(Kind.SELECTION_CHANGED, "", 0);
 
+        /** Events have left the stream before any table could have them. Format version 4 takes this for {@link #SELECTION_CHANGED}. */
+        public static final ChunkChange SHARED_SLICES_DROPPED = new ChunkChange(Kind.SELECTION_CHANGED, "shared", 0);
+
         public enum Kind {
             @TypeId(0)
             ADDED,

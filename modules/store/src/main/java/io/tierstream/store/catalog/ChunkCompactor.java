@@ -10,6 +10,7 @@ import io.tierstream.chunk.EncodedChunk;
 import io.tierstream.chunk.SliceInput;
 import io.tierstream.chunk.SliceReader;
 import io.tierstream.protocol.model.Slice;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocolserver.runtime.CoalescingRunner;
@@ -110,10 +111,9 @@ final class ChunkCompactor {
             if (config.compactionBytesPerSecond() == 0) {
                 return CompletableFuture.completedFuture(config.intervalNanos());
             }
-            long dueMicros = context.container().clock().getTimeMicros()
-                    - TimeUnit.NANOSECONDS.toMicros(config.compactionAgeNanos());
+            long nowMicros = context.container().clock().getTimeMicros();
             return context.getState().getStreams().stream()
-                    .filter(stream -> isDue(stream, dueMicros))
+                    .filter(stream -> isDue(stream, nowMicros))
                     .min(Comparator.comparingLong(
                             stream -> stream.getSliceTotals().compactableSinceMicros()))
                     .map(stream -> compactStream(stream, slowBucketAllowed).thenApply(this::computeDelayNanos))
@@ -231,12 +231,33 @@ final class ChunkCompactor {
         return entry -> removals.stream().noneMatch(removal -> removal.containsSegment(entry.segmentId()));
     }
 
-    private boolean isDue(StoredStream stream, long dueMicros) {
+    private boolean isDue(StoredStream stream, long nowMicros) {
+        long dueMicros = nowMicros - TimeUnit.NANOSECONDS.toMicros(config.compactionAgeNanos());
         SliceTotals totals = stream.getSliceTotals();
         return totals.compactableBytes() > 0
                 && (totals.compactableBytes() >= config.compactionBytes()
-                        || totals.compactableSinceMicros() <= dueMicros)
+                        || totals.compactableSinceMicros() <= dueMicros
+                        || (config.tableEnabled() && stream.mayHaveSharedSlices() && isNearExpiry(stream, nowMicros)))
                 && mayRewrite(stream);
+    }
+
+    /**
+     * Returns whether the uncompacted slices reach into the older half of the retained events. Only compaction brings shared slices
+     * to the table, so it must precede their expiry. The stream's start also follows size limits and truncations.
+     */
+    private static boolean isNearExpiry(StoredStream stream, long nowMicros) {
+        StreamConfig limits = stream.getInfo().config();
+        SliceTotals totals = stream.getSliceTotals();
+        if (totals.compactableSinceMicros() < stream.getStartMicros()) {
+            return false; // Expired slices are dropped first, so that they are not written again.
+        }
+        long startMicros = Math.max(
+                stream.getStartMicros(),
+                limits.retentionMillis() == 0
+                        ? 0
+                        : nowMicros - TimeUnit.MILLISECONDS.toMicros(limits.retentionMillis()));
+        return totals.compactableSinceMicros() <= startMicros / 2 + nowMicros / 2
+                || (limits.retentionBytes() > 0 && totals.compactableBytes() >= limits.retentionBytes() / 2);
     }
 
     /** Returns the slices that it has read, which are none if retention has removed them first. */

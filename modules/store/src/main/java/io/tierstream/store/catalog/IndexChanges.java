@@ -45,6 +45,7 @@ final class IndexChanges {
 
         long compactedUntilMicros = Long.MIN_VALUE;
         boolean removalCompleted;
+        boolean sharedSlicesDropped;
         private long storedBytes;
         private long compactableBytes;
     }
@@ -153,6 +154,13 @@ final class IndexChanges {
                                 removed ? ChunkChange.Kind.REMOVED : ChunkChange.Kind.ADDED,
                                 objectKey,
                                 entry.slice().firstAppendTimeMicros()));
+            }
+        });
+        streamEdits.forEach((stream, edit) -> {
+            if (edit.sharedSlicesDropped) {
+                changesByStreamId
+                        .computeIfAbsent(stream.getInfo().streamId(), _ -> new ArrayList<>())
+                        .add(ChunkChange.SHARED_SLICES_DROPPED);
             }
         });
         return changesByStreamId.entrySet().stream()

@@ -1,5 +1,6 @@
 package io.tierstream.store.catalog;
 
+import io.tierstream.chunk.ChunkMetadata;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.store.index.IndexEntry.DroppedPrefix;
 import io.tierstream.store.index.IndexEntry.SegmentLink;
@@ -164,6 +165,8 @@ final class SliceDropper {
     private static void removeSlice(StoredStream stream, SliceEntry entry, IndexChanges changes) {
         changes.removeSlice(stream, entry);
         Slice slice = entry.slice();
+        changes.editStream(stream).sharedSlicesDropped |=
+                !stream.isDropped() && ChunkMetadata.isShared(slice.objectKey());
         if (slice.previousAppendTimeMicros() == null) {
             changes.putEntry(new DroppedPrefix(entry.segmentId(), slice.getEndOffset(), slice.lastAppendTimeMicros()));
         }

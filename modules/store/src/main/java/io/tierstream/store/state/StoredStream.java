@@ -113,6 +113,11 @@ public final class StoredStream {
         return bounds;
     }
 
+    /** Can be wrong during a search for the shared slices, and true after they are gone. */
+    public boolean mayHaveSharedSlices() {
+        return !sharedBounds.equals(SharedSliceBounds.EMPTY);
+    }
+
     public void addSharedBounds(SharedSliceBounds bounds) {
         sharedBounds = sharedBounds.combineWith(bounds);
     }
