@@ -84,7 +84,7 @@ public final class Catalog implements TieringCatalog {
         int pageCapacity = container.config().catalog().pageCapacity();
         long minCacheBytes = PageCache.getMinCapacityBytes(pageCapacity);
         var pages = new PageCache(
-                bucket, () -> Math.max(container.budget().getMemoryBytes() / PAGE_CACHE_DIVISOR, minCacheBytes));
+                bucket, () -> Math.max(container.budget().getHeapBytes() / PAGE_CACHE_DIVISOR, minCacheBytes));
         context = new CatalogContext(
                 container,
                 keys,

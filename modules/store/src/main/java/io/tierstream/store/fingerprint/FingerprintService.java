@@ -38,7 +38,7 @@ public final class FingerprintService {
     private record TieredSearch(FingerprintMessage result, long heapBytes) {}
 
     public FingerprintService(ContainerContext context, IndexReader index, BucketClient bucket) {
-        LongSupplier cacheBytes = () -> context.budget().getMemoryBytes() / CACHE_DIVISOR;
+        LongSupplier cacheBytes = () -> context.budget().getHeapBytes() / CACHE_DIVISOR;
         this.state = context.state();
         this.untiered = new UntieredFingerprints(context, bucket, cacheBytes);
         this.tiered = new TieredFingerprints(index, bucket, state.getRetention(), cacheBytes);

@@ -45,7 +45,7 @@ final class LogFollower {
     private static final int MAX_BUILDING_TABLES = 4;
     private static final int MAX_WAITING_QUERIES = 4096;
 
-    /** All tables have this part of the container's memory, and one of them half of that. */
+    /** All tables have this part of the container's heap, and one of them half of that. */
     private static final int MEMORY_DIVISOR = 4;
 
     private static final long MIN_MEMORY_BYTES = 16 << 10;
@@ -308,6 +308,6 @@ final class LogFollower {
     }
 
     private long getMemoryBytes() {
-        return Math.max(context.budget().getMemoryBytes() / MEMORY_DIVISOR, MIN_MEMORY_BYTES);
+        return Math.max(context.budget().getHeapBytes() / MEMORY_DIVISOR, MIN_MEMORY_BYTES);
     }
 }

@@ -145,7 +145,7 @@ final class TieredEventLoader {
         if (cachedRecords.put(position, record) == null) {
             cachedBytes += CACHE_ENTRY_BYTES + record.getLength();
         }
-        while (cachedBytes > context.budget().getMemoryBytes() / CACHE_DIVISOR) {
+        while (cachedBytes > context.budget().getHeapBytes() / CACHE_DIVISOR) {
             cachedBytes -= CACHE_ENTRY_BYTES
                     + cachedRecords.pollFirstEntry().getValue().getLength();
         }

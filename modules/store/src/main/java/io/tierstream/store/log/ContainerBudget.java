@@ -56,6 +56,16 @@ public final class ContainerBudget {
         return scaleByLoad(nodeMemoryBytes.getAsLong() / 2 / localContainerCount);
     }
 
+    /** Returns the base for the limits of caches on the heap, which does not grow with the node's memory. */
+    public long getHeapBytes() {
+        return scaleByLoad(getEqualHeapBytes());
+    }
+
+    /** Like {@link #getHeapBytes}, for work that does not depend on the rate of appends. */
+    public long getEqualHeapBytes() {
+        return Math.min(nodeMemoryBytes.getAsLong(), Runtime.getRuntime().maxMemory()) / 2 / localContainerCount;
+    }
+
     public long getWindowBytes() {
         return limitWindowBytes(config.windowBytes(), 4);
     }
