@@ -73,6 +73,11 @@ final class LatestCursor {
         @Nullable
         Bytes nextKey = keys.start();
 
+        /** Any partition can have the only key, and a recent event in one spares the others their key index. */
+        boolean recentOnly = keys.isSingleKey() && getStream().config().isPartitioned();
+
+        long maxOmittedMicros;
+
         Source(int containerId) {
             this.containerId = containerId;
         }
@@ -113,6 +118,9 @@ final class LatestCursor {
                 && !isAnsweredByKeySegment()) {
             addAllContainers();
         }
+        if (sources.values().stream().noneMatch(Source::needsPage)) {
+            requestOmittedEvents();
+        }
         for (Source source : List.copyOf(sources.values())) {
             if (source.needsPage()) {
                 requests.add(fetchPage(source));
@@ -147,6 +155,21 @@ final class LatestCursor {
         return allContainersAdded;
     }
 
+    /** Repeats the request of each source whose omitted events can be later than those that have been found. */
+    private void requestOmittedEvents() {
+        for (Source source : sources.values()) {
+            if (source.maxOmittedMicros != 0
+                    && sources.values().stream()
+                            .flatMap(other -> other.events.stream())
+                            .noneMatch(event -> event.appendTimeMicros() > source.maxOmittedMicros)) {
+                source.recentOnly = false;
+                source.events.clear();
+                source.nextKey = keys.start();
+            }
+            source.maxOmittedMicros = 0;
+        }
+    }
+
     private void addAllContainers() {
         allContainersAdded = true;
         layout.containerIds().forEach(this::getSource);
@@ -175,7 +198,7 @@ final class LatestCursor {
                 new KeyRange(firstKey, keys.end()),
                 segmentIds,
                 pageBytes,
-                getStream().configVersion());
+                getStream().configVersion(), source.recentOnly);
         return cluster.callContainer(source.containerId, request, LatestEvents.class)
                 .thenAccept(page -> {
                     source.uncheckedIds.subList(0, segmentIds.size()).clear();
@@ -183,6 +206,7 @@ final class LatestCursor {
                     source.events.addAll(page.events());
                     maxStartMicros = Math.max(maxStartMicros, page.maxStartTimeMicros());
                     source.nextKey = page.nextKey();
+                    source.maxOmittedMicros = page.maxOmittedTimeMicros();
                     addSegments(page.successors());
                 });
     }

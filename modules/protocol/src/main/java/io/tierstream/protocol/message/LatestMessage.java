@@ -53,6 +53,7 @@ public sealed interface LatestMessage extends Message {
      * @param segmentIds the segments whose successors the caller needs
      * @param maxBytes the page ends with the event that reaches this size
      * @param configVersion of the settings in the caller's layout
+     * @param recentOnly whether the page may omit the events that need the key index
      */
     @TypeId(1380)
     record FindLatestEvents(
@@ -60,7 +61,7 @@ public sealed interface LatestMessage extends Message {
             KeyRange keys,
             List<Long> segmentIds,
             int maxBytes,
-            @Since(value = 5, ignorable = true) long configVersion)
+            @Since(value = 5, ignorable = true) long configVersion, @Since(value = 5, ignorable = true) boolean recentOnly)
             implements LatestMessage {}
 
     /**
@@ -70,13 +71,14 @@ public sealed interface LatestMessage extends Message {
      * @param successors of the sealed segments among those of the request
      * @param maxStartTimeMicros the stream's start time may have moved up to this since the caller's layout. The page may omit
      *     earlier events, so an earlier event of any container needs a check against the controller's start time.
+     * @param maxOmittedTimeMicros the page may lack events up to this append time because of {@code recentOnly}; otherwise 0
      */
     @TypeId(1381)
     record LatestEvents(
             List<LatestEvent> events,
             @Nullable Bytes nextKey,
             List<SegmentInfo> successors,
-            @Since(value = 5, ignorable = true) long maxStartTimeMicros)
+            @Since(value = 5, ignorable = true) long maxStartTimeMicros, @Since(value = 5, ignorable = true) long maxOmittedTimeMicros)
             implements LatestMessage {}
 
     /** Asks for the records of events that {@link LatestEvents} named without them. The result is {@link LoadedEvents}. */

@@ -36,8 +36,8 @@ public final class KeyIndex {
     private final Catalog catalog;
     private final CoalescingRunner<Long, Void> passes = new CoalescingRunner<>(this::runPass);
 
-    /** The passes take turns at reading slices, which bounds their memory. */
-    private final TaskQueue readQueue = new TaskQueue();
+    /** The passes take turns at reading and committing a batch, which bounds their memory. */
+    private final TaskQueue turns = new TaskQueue();
 
     private final Map<Long, KeyIndexPass> runningPasses = new HashMap<>();
 
@@ -115,7 +115,7 @@ public final class KeyIndex {
         }
         List<Long> version = getVersion(streamId);
         boolean deleted = context.getState().findLiveStream(streamId) == null;
-        var pass = new KeyIndexPass(context, updater, catalog, readQueue, streamId);
+        var pass = new KeyIndexPass(context, updater, catalog, turns, streamId);
         runningPasses.put(streamId, pass);
         return pass.run().whenComplete((_, failure) -> {
             runningPasses.remove(streamId);

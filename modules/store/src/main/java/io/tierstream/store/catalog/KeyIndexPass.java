@@ -1,5 +1,8 @@
 package io.tierstream.store.catalog;
 
+import java.util.Iterator;
+import io.netty.buffer.ByteBuf;
+import io.tierstream.store.catalog.UnindexedSlices.Step;
 import io.tierstream.chunk.KeyReader;
 import io.tierstream.chunk.PageIndex;
 import io.tierstream.chunk.SliceReader;
@@ -39,33 +42,36 @@ import org.jspecify.annotations.Nullable;
  * follow each segment's {@link KeyProgress}. Keys commit together with that progress, so any owner can continue.
  */
 final class KeyIndexPass {
-    /** The limit on the stored bytes of the slices that are read at once. */
-    private static final long MAX_READ_BYTES = 16 << 20;
+    /** A batch may take this part of the container's heap, and so may the fetched key columns. */
+    private static final int HEAP_DIVISOR = 8;
+
+    private static final long MIN_BATCH_BYTES = 1 << 20;
 
     /** A commit holds the index exclusively, and tiering can wait for it. */
-    private static final int MAX_BATCH_KEYS = 32 << 10;
+    private static final long MAX_BATCH_BYTES = 20 << 20;
 
     private final CatalogContext context;
     private final IndexUpdater updater;
     private final Catalog catalog;
-    private final TaskQueue readQueue;
+    private final TaskQueue turns;
     private final long streamId;
     private final int maxBatchCount;
 
     /** Not committed yet. A worker uses it while the loop does not. */
-    private final Map<Bytes, LatestEvent> batchEvents = new HashMap<>();
+    private KeyBatch batch = new KeyBatch();
 
     private final Map<Long, Long> batchOffsets = new TreeMap<>();
     private KeyIndexState state;
-    private int batchSliceCount;
+    private int turnStepCount;
+    private boolean committedInTurn;
     private long readSliceCount;
     private long removedEntryCount;
 
-    /** Negative until the segments have been listed. */
-    private int remainingSegmentCount = -1;
+    /** Null until the segments have been listed. */
+    private @Nullable UnindexedSlices slices;
 
-    KeyIndexPass(CatalogContext context, IndexUpdater updater, Catalog catalog, TaskQueue readQueue, long streamId) {
-        this.readQueue = readQueue;
+    KeyIndexPass(CatalogContext context, IndexUpdater updater, Catalog catalog, TaskQueue turns, long streamId) {
+        this.turns = turns;
         this.context = context;
         this.updater = updater;
         this.catalog = catalog;
@@ -84,10 +90,10 @@ final class KeyIndexPass {
     }
 
     String describeProgress() {
-        return remainingSegmentCount < 0
+        return slices == null
                 ? "it has removed %d outdated entries of streamId=%d".formatted(removedEntryCount, streamId)
                 : "it has read %d slices of streamId=%d, and %d segments remain"
-                        .formatted(readSliceCount, streamId, remainingSegmentCount);
+                        .formatted(readSliceCount, streamId, slices.countRemainingSegments());
     }
 
     private CompletableFuture<Void> removeOutdatedEntries(@Nullable KeyIndexState stored) {
@@ -142,95 +148,60 @@ final class KeyIndexPass {
         Map<Long, Long> offsets = new HashMap<>();
         progressEntries.forEach(entry -> offsets.put(entry.getKey().segmentId(), ((KeyProgress) entry).endOffset()));
         return catalog.listSegmentIds(streamId, 0).thenCompose(segmentIds -> {
-            Deque<Long> remainingIds = new ArrayDeque<>(segmentIds);
-            remainingIds.removeIf(id -> offsets.getOrDefault(id, 0L) == KeyProgress.COMPLETE);
-            return Tasks.repeatWhileTrue(() -> {
-                remainingSegmentCount = remainingIds.size();
-                Long segmentId = remainingIds.pollFirst();
-                if (segmentId == null) {
-                    return (batchOffsets.isEmpty() ? CompletableFuture.completedFuture(null) : commitBatch())
-                            .thenApply(_ -> false);
-                }
-                return catalog.loadSegment(segmentId)
-                        .thenCompose(found -> found.isPresent() && isReadable(found.get())
-                                ? readSegment(found.get(), offsets.getOrDefault(segmentId, 0L))
-                                : CompletableFuture.completedFuture(null))
-                        .thenApply(_ -> true);
+            var remaining = new UnindexedSlices(context, catalog, streamId, segmentIds, offsets);
+            slices = remaining;
+            return Tasks.repeatWhileTrue(
+                    () -> turns.submitTask(() -> runTurn(remaining)).thenApply(_ -> remaining.hasRemainingSteps()));
+        });
+    }
+
+    /** Reads about one batch. It ends with a commit, so a pass that awaits its turn holds no keys. */
+    private CompletableFuture<Void> runTurn(UnindexedSlices remaining) {
+        turnStepCount = 0;
+        committedInTurn = false;
+        long maxBytes = Math.clamp(
+                context.container().budget().getEqualHeapBytes() / HEAP_DIVISOR, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
+        return Tasks.repeatWhileTrue(() -> remaining
+                        .fetchSteps(maxBytes)
+                        .thenCompose(steps -> addSteps(steps.iterator(), maxBytes))
+                        .thenApply(_ -> remaining.hasRemainingSteps() && !committedInTurn && turnStepCount < maxBatchCount))
+                .thenCompose(_ -> batchOffsets.isEmpty() ? CompletableFuture.completedFuture(null) : commitBatch());
+    }
+
+    private CompletableFuture<Void> addSteps(Iterator<Step> steps, long maxBytes) {
+        return Tasks.repeatWhileTrue(() -> {
+            if (!steps.hasNext()) {
+                return CompletableFuture.completedFuture(false);
+            }
+            Step step = steps.next();
+            return addKeys(step, Bytes.EMPTY, maxBytes).thenApply(_ -> {
+                batchOffsets.put(step.segment().getId(), step.progressOffset());
+                turnStepCount++;
+                readSliceCount += step.slice() == null ? 0 : 1;
+                return true;
             });
         });
     }
 
-    private boolean isReadable(Segment segment) {
-        StoredStream stream = context.getState().findLiveStream(streamId);
-        return stream != null
-                && stream.getPendingRemovals().stream().noneMatch(removal -> removal.containsSegment(segment.getId()));
-    }
-
-    private CompletableFuture<Void> readSegment(Segment segment, long firstOffset) {
-        long endOffset = segment.getTieredPrefix().endOffset();
-        boolean complete = segment.getStatus() == Segment.Status.SEALED && endOffset == segment.getEndOffset();
-        var offset = new AtomicLong(firstOffset);
-        return Tasks.repeatWhileTrue(() -> offset.get() >= endOffset
-                        ? CompletableFuture.completedFuture(false)
-                        : catalog.findSlices(segment, offset.get(), getStartMicros(), Tasks.MAX_PARALLEL_TASKS)
-                                .thenCompose(found -> {
-                                    List<Slice> slices = selectFirstSlices(found);
-                                    offset.set(
-                                            slices.isEmpty()
-                                                    ? endOffset
-                                                    : slices.getLast().getEndOffset());
-                                    return readSlices(segment, slices, offset.get());
-                                })
-                                .thenApply(_ -> true))
-                .thenRun(() -> {
-                    if (complete) {
-                        batchOffsets.put(segment.getId(), KeyProgress.COMPLETE);
-                    }
-                });
-    }
-
-    private static List<Slice> selectFirstSlices(List<Slice> slices) {
-        int count = 0;
-        for (long byteCount = 0; count < slices.size() && byteCount < MAX_READ_BYTES; count++) {
-            byteCount += slices.get(count).byteLength();
-        }
-        return slices.subList(0, count);
-    }
-
-    private CompletableFuture<Void> readSlices(Segment segment, List<Slice> slices, long endOffset) {
-        if (state.keyCount() > KeyIndex.MAX_KEY_COUNT && !slices.isEmpty()) {
+    /** A slice that overflows the batch is decoded again after the commit, since its decoded keys can exceed any batch. */
+    private CompletableFuture<Void> addKeys(Step step, Bytes firstKey, long maxBytes) {
+        Slice range = step.range();
+        ByteBuf bytes = step.bytes();
+        if (range == null || bytes == null) {
+            return CompletableFuture.completedFuture(null);
+        } else if (state.keyCount() > KeyIndex.MAX_KEY_COUNT) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
                     "stream='%s' has keyCount=%d in one container, and the index of latest events is limited to %d"
-                            .formatted(segment.getStream().name(), state.keyCount(), KeyIndex.MAX_KEY_COUNT));
+                            .formatted(step.segment().getStream().name(), state.keyCount(), KeyIndex.MAX_KEY_COUNT));
         }
-        return readQueue
-                .submitTask(() -> Tasks.mapInParallel(
-                        slices, slice -> catalog.checkSliceRead(segment, slice, readKeys(segment.getId(), slice))))
-                .thenCompose(results -> context.bucket().runOnWorker(() -> {
-                    results.forEach(events ->
-                            events.forEach(event -> batchEvents.merge(event.key(), event, LatestEvent::selectLater)));
-                    return batchEvents.size();
-                }))
-                .thenCompose(keyCount -> {
-                    batchOffsets.put(segment.getId(), endOffset);
-                    batchSliceCount += slices.size();
-                    readSliceCount += slices.size();
-                    return keyCount >= MAX_BATCH_KEYS || batchSliceCount >= maxBatchCount
-                            ? commitBatch()
-                            : CompletableFuture.completedFuture(null);
-                });
-    }
-
-    private CompletableFuture<Collection<LatestEvent>> readKeys(long segmentId, Slice slice) {
-        Slice indexRange = PageIndex.locateIndex(slice);
-        CompletableFuture<Slice> columns = indexRange == null
-                ? CompletableFuture.completedFuture(slice)
-                : context.bucket()
-                        .readSlice(indexRange, SliceReader::decodePageIndex)
-                        .thenApply(index -> index.locateLeadingColumns(slice));
-        return columns.thenCompose(range ->
-                context.bucket().readSlice(range, (_, bytes) -> KeyReader.readLatestEvents(segmentId, range, bytes)));
+        long segmentId = step.segment().getId();
+        return context.bucket()
+                .runOnWorker(() -> Optional.ofNullable(
+                        batch.addEvents(KeyReader.readLatestEvents(segmentId, range, bytes), firstKey, maxBytes)))
+                .thenCompose(nextKey -> nextKey.isEmpty()
+                        ? CompletableFuture.completedFuture(null)
+                        : commitBatch().thenCompose(_ -> addKeys(step, nextKey.get(), maxBytes)));
     }
 
     private CompletableFuture<Void> commitBatch() {
@@ -241,7 +212,7 @@ final class KeyIndexPass {
                     var changes = new IndexChanges();
                     batchOffsets.forEach(
                             (segmentId, offset) -> changes.putEntry(new KeyProgress(streamId, segmentId, offset)));
-                    for (LatestEvent event : batchEvents.values()) {
+                    for (LatestEvent event : batch.getEvents()) {
                         changes.changeEntry(IndexKey.ofLatestKey(streamId, event.key()), stored -> {
                             keyCount.addAndGet(stored.isEmpty() ? 1 : 0);
                             return Optional.of(LatestKey.of(
@@ -258,9 +229,9 @@ final class KeyIndexPass {
                 .thenCompose(this::commitChanges)
                 .thenRun(() -> {
                     state = previous.withKeyCount(keyCount.get());
-                    batchEvents.clear();
+                    batch = new KeyBatch();
                     batchOffsets.clear();
-                    batchSliceCount = 0;
+                    committedInTurn = true;
                 });
     }
 

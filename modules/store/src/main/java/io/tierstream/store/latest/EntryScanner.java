@@ -78,6 +78,7 @@ final class EntryScanner {
         targets.forEach(target -> targetsByStreamId
                 .computeIfAbsent(target.streamId, (long _) -> new ArrayList<>())
                 .add(target));
+        targets.forEach(target -> target.table.limitSize(maxTableBytes));
         Set<Long> unknownIds = new TreeSet<>();
         for (ByteBuf entry : entries) {
             ByteBuf view = FlatBuffer.borrowView(entry);

@@ -49,6 +49,8 @@ public final class LatestService {
     private final TieredEventLoader loader;
     private long heldBytes;
 
+    private record Found(KeyTable.Page page, long maxOmittedMicros) {}
+
     /** The memory of one request. */
     private final class Reservation {
         private long byteCount;
@@ -109,7 +111,7 @@ public final class LatestService {
         // Its first segments here may not exist yet, or it has been deleted.
         if (context.state().findStream(request.streamId()) == null) {
             request.segmentIds().forEach(segmentId -> checkExistence(segmentId, null));
-            return CompletableFuture.completedFuture(new LatestEvents(List.of(), null, List.of(), Long.MAX_VALUE));
+            return CompletableFuture.completedFuture(new LatestEvents(List.of(), null, List.of(), Long.MAX_VALUE, 0));
         }
         getStream(request.streamId());
         if (!request.keys().isSingleKey()) {
@@ -118,9 +120,15 @@ public final class LatestService {
         return follower.findEvents(request.streamId(), request.keys(), request.maxBytes())
                 .thenCompose(recent -> {
                     reservation.addEvents(recent.page().events());
-                    return addTieredEvents(request, recent);
+                    if (isComplete(request, recent)) {
+                        return CompletableFuture.completedFuture(new Found(recent.page(), 0));
+                    }
+                    return request.recentOnly()
+                            ? CompletableFuture.completedFuture(new Found(recent.page(), recent.maxEarlierMicros()))
+                            : addTieredEvents(request, recent).thenApply(page -> new Found(page, 0));
                 })
-                .thenCombine(findSuccessors(request), (page, successors) -> {
+                .thenCombine(findSuccessors(request), (found, successors) -> {
+                    KeyTable.Page page = found.page;
                     StoredStream stream = getStream(request.streamId());
                     List<LatestEvent> retained = page.events().stream()
                             .filter(event -> event.appendTimeMicros() >= stream.getStartMicros())
@@ -129,7 +137,7 @@ public final class LatestService {
                             retained,
                             page.nextKey(),
                             successors,
-                            estimateMaxStartMicros(stream, request.configVersion()));
+                            estimateMaxStartMicros(stream, request.configVersion()), found.maxOmittedMicros);
                 });
     }
 
@@ -161,16 +169,20 @@ public final class LatestService {
                 .thenApply(_ -> List.copyOf(successors));
     }
 
-    private CompletableFuture<KeyTable.Page> addTieredEvents(FindLatestEvents request, LogFollower.Result recent) {
-        KeyTable.Page page = recent.page();
+    /** Returns whether the key index can add nothing to {@code recent}. */
+    private boolean isComplete(FindLatestEvents request, LogFollower.Result recent) {
         StoredStream stream = getStream(request.streamId());
+        List<LatestEvent> events = recent.page().events();
         // The log has the events of a key in append order, unless the key is in several partitions.
         boolean found = request.keys().isSingleKey()
-                && !page.events().isEmpty()
-                && !stream.getInfo().config().isPartitioned();
-        if (found || stream.getSliceTotals().storedBytes() == 0) {
-            return CompletableFuture.completedFuture(page);
-        }
+                && !events.isEmpty()
+                && (!stream.getInfo().config().isPartitioned()
+                        || events.getFirst().appendTimeMicros() > recent.maxEarlierMicros());
+        return found || stream.getSliceTotals().storedBytes() == 0;
+    }
+
+    private CompletableFuture<KeyTable.Page> addTieredEvents(FindLatestEvents request, LogFollower.Result recent) {
+        KeyTable.Page page = recent.page();
         KeyRange keys = page.nextKey() == null
                 ? request.keys()
                 : new KeyRange(request.keys().start(), page.nextKey());

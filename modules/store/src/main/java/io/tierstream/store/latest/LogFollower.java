@@ -1,5 +1,7 @@
 package io.tierstream.store.latest;
 
+import io.tierstream.store.state.StoredStream;
+import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.message.LatestMessage.LatestEvent;
 import io.tierstream.protocol.model.Bytes;
@@ -38,8 +40,14 @@ final class LogFollower {
 
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-    /** After this, a table with only some of the keys makes way for one that starts at a later entry, and may hold all. */
-    private static final long PARTIAL_TABLE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** For a table with only some of the keys. A stream can have many, and each adds to the cost of a scan. */
+    private static final long PARTIAL_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** This long after an overflow, a key outside the table starts another one at a later entry, which may hold all keys. */
+    private static final long RENEWAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final int MAX_PARTIAL_TABLES = 128;
+    private static final int MAX_AWAITED_TABLES = 64;
 
     private static final int STEP_BYTES = 2 << 20;
     private static final int MAX_BUILDING_TABLES = 4;
@@ -62,13 +70,18 @@ final class LogFollower {
 
     private @Nullable Timer timer;
     private boolean running;
+    private long createdTableCount;
+
+    /** The size to which all tables must shrink, since their sum exceeds the limit and none may be removed. */
+    private long fairShareBytes = Long.MAX_VALUE;
 
     /**
      * The events of a table's entries.
      *
      * @param indexUpdater completes when the key index covers all earlier entries
+     * @param maxEarlierMicros no event of the stream in those earlier entries has a later append time
      */
-    record Result(KeyTable.Page page, Supplier<CompletableFuture<Void>> indexUpdater) {}
+    record Result(KeyTable.Page page, Supplier<CompletableFuture<Void>> indexUpdater, long maxEarlierMicros) {}
 
     /** Waits until its table has the entries below {@code endIndex}. */
     private record Query(KeyRange keys, int maxBytes, long endIndex, CompletableFuture<Result> result) {}
@@ -78,13 +91,18 @@ final class LogFollower {
     private final class FollowedTable {
         final long streamId;
         final KeyTable content;
+        final long maxEarlierMicros;
         final Deque<Query> queries = new ArrayDeque<>();
-        final long creationNanos = context.loop().getNanos();
-        long queryNanos = creationNanos;
+        final long sequenceNumber = createdTableCount++;
+        long queryNanos = context.loop().getNanos();
+        long overflowNanos = queryNanos;
         long nextIndex = Math.min(
                 context.state().getFirstUntieredIndex(), context.writer().getCommittedIndex());
         boolean building = true;
         CompletableFuture<Void> indexUpdate;
+
+        /** Whether its last lookup that needed {@link #indexUpdate} had to wait. Another table would need another update. */
+        boolean awaited;
 
         // Of the content after the last step.
         KeyRange range;
@@ -94,6 +112,12 @@ final class LogFollower {
             this.streamId = streamId;
             this.range = range;
             this.content = new KeyTable(range);
+            StoredStream stream = context.state().findLiveStream(streamId);
+            boolean hasSlices = stream != null && stream.getSliceTotals().storedBytes() > 0;
+            this.maxEarlierMicros = context.state().getRetention().getIntervals(streamId).stream()
+                    .mapToLong(StoredInterval::lastMicros)
+                    .max()
+                    .orElse(hasSlices ? Long.MAX_VALUE : Long.MIN_VALUE);
             this.indexUpdate = catalog.getKeyIndex().updateStream(streamId);
         }
 
@@ -101,15 +125,28 @@ final class LogFollower {
             if (indexUpdate.isCompletedExceptionally()) {
                 indexUpdate = catalog.getKeyIndex().updateStream(streamId);
             }
+            awaited = !indexUpdate.isDone()
+                    && (awaited || tables.stream().filter(table -> table.awaited).count() < MAX_AWAITED_TABLES);
             return indexUpdate;
         }
 
+        boolean isPartial() {
+            return !range.equals(KeyRange.ALL);
+        }
+
+        boolean isIndexed() {
+            return indexUpdate.state() == CompletableFuture.State.SUCCESS;
+        }
+
+        /** The latest of the indexed tables is the best, and without one the earliest table, whose update ends first. */
+        boolean isBetterThan(FollowedTable other) {
+            return isIndexed() != other.isIndexed() ? isIndexed() : isIndexed() == (sequenceNumber > other.sequenceNumber);
+        }
+
         boolean isUnneeded(long nowNanos) {
+            long timeoutNanos = isPartial() && !awaited ? PARTIAL_IDLE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS;
             return queries.isEmpty()
-                    && (context.state().findLiveStream(streamId) == null
-                            || nowNanos - queryNanos > IDLE_TIMEOUT_NANOS
-                            || (!range.equals(KeyRange.ALL)
-                                    && nowNanos - creationNanos > PARTIAL_TABLE_LIFETIME_NANOS));
+                    && (context.state().findLiveStream(streamId) == null || nowNanos - queryNanos > timeoutNanos);
         }
     }
 
@@ -137,18 +174,25 @@ final class LogFollower {
     }
 
     private FollowedTable selectTable(long streamId, KeyRange keys) {
-        boolean firstKeysCovered = false;
-        for (FollowedTable table : tables.reversed()) {
-            if (table.streamId == streamId && table.range.contains(keys.start())) {
-                return table;
+        FollowedTable best = null;
+        boolean renewalDue = true;
+        for (FollowedTable table : tables) {
+            if (table.streamId != streamId) {
+                continue;
+            } else if (table.range.contains(keys.start()) && (best == null || table.isBetterThan(best))) {
+                best = table;
             }
-            firstKeysCovered |= table.streamId == streamId && table.range.contains(Bytes.EMPTY);
+            renewalDue &= !table.range.contains(Bytes.EMPTY)
+                    || (!table.awaited && context.loop().getNanos() - table.overflowNanos > RENEWAL_DELAY_NANOS);
+        }
+        if (best != null) {
+            return best;
         }
         if (tables.stream().filter(table -> table.building).count() >= MAX_BUILDING_TABLES) {
             throw new TierstreamException(
                     ErrorCode.THROTTLED, "%d other lookups are scanning the journal".formatted(MAX_BUILDING_TABLES));
         }
-        return new FollowedTable(streamId, firstKeysCovered ? keys : KeyRange.ALL);
+        return new FollowedTable(streamId, renewalDue ? KeyRange.ALL : keys);
     }
 
     /** A round has one step for each position in the log at which there are tables. Those at the tail share it. */
@@ -180,18 +224,35 @@ final class LogFollower {
         long nowNanos = context.loop().getNanos();
         tables.removeIf(table -> table.isUnneeded(nowNanos));
         long excessBytes = tables.stream().mapToLong(table -> table.byteCount).sum() - getMemoryBytes();
+        long excessCount = tables.stream().filter(FollowedTable::isPartial).count() - MAX_PARTIAL_TABLES;
         for (FollowedTable table : List.copyOf(tables)) {
-            if (excessBytes > 0 && table.queries.isEmpty() && !table.equals(tables.getLast())) {
+            if ((excessBytes > 0 || (excessCount > 0 && table.isPartial())) && table.queries.isEmpty() && !table.awaited && !table.equals(tables.getLast())) {
                 excessBytes -= table.byteCount;
+                excessCount -= table.isPartial() ? 1 : 0;
                 tables.remove(table);
             }
         }
+        fairShareBytes = excessBytes > 0 ? computeFairShareBytes() : Long.MAX_VALUE;
         running = false;
         if (tables.stream().anyMatch(table -> table.nextIndex < endIndex || !table.queries.isEmpty())) {
             context.loop().execute(this::startRound);
         } else if (!tables.isEmpty()) {
             timer = context.loop().schedule(SCAN_INTERVAL_NANOS, this::startRound);
         }
+    }
+
+    /** Divides the memory that the smaller tables leave among the larger ones. */
+    private long computeFairShareBytes() {
+        long[] sizes = tables.stream().mapToLong(table -> table.byteCount).sorted().toArray();
+        long freeBytes = getMemoryBytes();
+        for (int index = 0; index < sizes.length; index++) {
+            long shareBytes = freeBytes / (sizes.length - index);
+            if (sizes[index] > shareBytes) {
+                return shareBytes;
+            }
+            freeBytes -= sizes[index];
+        }
+        return Long.MAX_VALUE;
     }
 
     private CompletableFuture<Void> runStep(List<FollowedTable> group, long endIndex) {
@@ -224,7 +285,7 @@ final class LogFollower {
     /** Takes ownership of {@code entries}. After a segment that the scanner does not know, the next round repeats them. */
     private CompletableFuture<Void> scanEntries(List<FollowedTable> group, List<ByteBuf> entries) {
         long endIndex = group.getFirst().nextIndex + entries.size();
-        long maxTableBytes = getMemoryBytes() / 2;
+        long maxTableBytes = Math.min(getMemoryBytes() / 2, fairShareBytes);
         List<EntryScanner.Target> targets = new ArrayList<>();
         List<Answer> answers = new ArrayList<>();
         for (FollowedTable table : group) {
@@ -237,7 +298,10 @@ final class LogFollower {
                 .whenCompleteAsync((_, _) -> {}, context.loop())
                 .thenCompose(unknownIds -> {
                     for (FollowedTable table : group) {
-                        table.range = table.content.getRange();
+                        if (!table.range.equals(table.content.getRange())) {
+                            table.range = table.content.getRange();
+                            table.overflowNanos = context.loop().getNanos();
+                        }
                         table.byteCount = TABLE_BYTES + table.content.getByteCount();
                     }
                     if (!unknownIds.isEmpty()) {
@@ -298,7 +362,7 @@ final class LogFollower {
             answer.query.result.completeExceptionally(new TierstreamException(
                     ErrorCode.THROTTLED, "the stream's untiered keys exceed the memory for lookups"));
         } else {
-            answer.query.result.complete(new Result(answer.page, answer.table::updateIndex));
+            answer.query.result.complete(new Result(answer.page, answer.table::updateIndex, answer.table.maxEarlierMicros));
         }
     }
 
