@@ -1,5 +1,6 @@
 package io.tierstream.http;
 
+import io.tierstream.client.cluster.ClusterClient;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -119,7 +120,8 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
     private CompletableFuture<Runnable> openReader() {
         TokenClients clients = exchange.getClients();
         if (latest) {
-            return LatestReader.open(clients.getCluster(), clients.getLayouts(), streamName, options, this)
+            ClusterClient scope = clients.getCluster().createCallScope(exchange::isFinished);
+            return LatestReader.open(scope, clients.getLayouts(), streamName, options, this, this::countPages)
                     .thenApply(opened -> opened::close);
         }
         return StreamReader.open(clients.getCluster(), memory, streamName, options, this)
@@ -127,6 +129,14 @@ final class ReadHandler implements RequestHandler, StreamReader.Listener {
                     reader = opened;
                     return opened::close;
                 });
+    }
+
+    /** The size of a page is known only when it has arrived, so it cannot wait for memory, and is refused like a large line. */
+    private void countPages(long byteCount) {
+        if (byteCount > 0) {
+            permit.checkLimit();
+        }
+        memory.addOutputBytes(byteCount);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tierstream.client.latest;
 
+import java.util.function.LongConsumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -37,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Yields the latest event of each key of a range, in key order, by merging the pages of the stream's containers. It needs no
- * ancestors of a segment, since each container answers for all segments that it has held. A failed call can be repeated.
+ * ancestors of a segment, since each container answers for all segments that it has held. A failed call can be repeated unless
+ * the cursor has been closed.
  * Confined to its cluster client's loop, with one call at a time.
  */
 final class LatestCursor {
@@ -48,6 +50,7 @@ final class LatestCursor {
     private final KeyRange keys;
     private final KeyRange routingRange;
     private final int pageBytes;
+    private final LongConsumer memoryMeter;
     private final Map<Integer, Source> sources = new TreeMap<>();
     private final Set<Long> knownSegmentIds = new HashSet<>();
 
@@ -61,6 +64,10 @@ final class LatestCursor {
 
     /** Up to this, the start time may have moved since, according to the pages that have arrived meanwhile. */
     private long maxStartMicros = Long.MIN_VALUE;
+
+    private CompletableFuture<List<Event>> result = new CompletableFuture<>();
+    private long meteredBytes;
+    private boolean closed;
 
     /** What one container has answered. */
     private final class Source {
@@ -87,9 +94,13 @@ final class LatestCursor {
         }
     }
 
-    /** {@code layout} may be stale. The pages of all containers together have about {@code bufferBytes}. */
-    LatestCursor(ClusterClient cluster, Layout layout, EventFilter filter, long bufferBytes) {
-        this.cluster = cluster;
+    /**
+     * {@code layout} may be stale. The pages of all containers together have about {@code bufferBytes}, and each can exceed its
+     * part by one event. {@code memoryMeter} receives the changes of their size, and closes the cursor by throwing for an increase.
+     */
+    LatestCursor(ClusterClient cluster, Layout layout, EventFilter filter, long bufferBytes, LongConsumer memoryMeter) {
+        this.cluster = cluster.createCallScope(this::isClosed);
+        this.memoryMeter = memoryMeter;
         this.layout = layout;
         this.startMicros = layout.startTimeMicros();
         this.keys = filter.getKeyRange();
@@ -106,12 +117,42 @@ final class LatestCursor {
 
     /** Returns the next events, which are none only at the end. */
     CompletableFuture<List<Event>> fetchEvents() {
-        var result = new CompletableFuture<List<Event>>();
-        advance(result);
+        result = new CompletableFuture<>();
+        advance();
         return result;
     }
 
-    private void advance(CompletableFuture<List<Event>> result) {
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** Frees the pages, and repeats no request. */
+    void close() {
+        closed = true;
+        updateMemory();
+    }
+
+    private void updateMemory() {
+        if (closed) {
+            sources.values().forEach(source -> source.events.clear());
+        }
+        long byteCount = sources.values().stream()
+                .flatMap(source -> source.events.stream())
+                .mapToLong(event -> LatestReader.EVENT_OVERHEAD_BYTES + event.getByteCount())
+                .sum();
+        try {
+            memoryMeter.accept(byteCount - meteredBytes);
+            meteredBytes = byteCount;
+        } catch (TierstreamException refusal) {
+            close();
+            result.completeExceptionally(refusal);
+        }
+    }
+
+    private void advance() {
+        if (closed) {
+            return;
+        }
         List<CompletableFuture<Void>> requests = new ArrayList<>();
         if (sources.values().stream().noneMatch(Source::needsPage)
                 && !allContainersAdded
@@ -129,6 +170,7 @@ final class LatestCursor {
         if (requests.isEmpty()) {
             List<Event> events = new ArrayList<>();
             Source blocked = mergeEvents(events);
+            updateMemory();
             if (!events.isEmpty()
                     || (blocked == null && sources.values().stream().noneMatch(Source::needsPage))) {
                 result.complete(events);
@@ -140,7 +182,7 @@ final class LatestCursor {
         Futures.handleOutcome(
                 cluster.getLoop(),
                 Futures.collectResults(requests),
-                ignored -> advance(result),
+                ignored -> advance(),
                 result::completeExceptionally);
     }
 
@@ -208,6 +250,7 @@ final class LatestCursor {
                     source.nextKey = page.nextKey();
                     source.maxOmittedMicros = page.maxOmittedTimeMicros();
                     addSegments(page.successors());
+                    updateMemory();
                 });
     }
 
@@ -295,6 +338,7 @@ final class LatestCursor {
                             }
                         }
                     }
+                    updateMemory();
                 });
     }
 

@@ -1,5 +1,6 @@
 package io.tierstream.client.latest;
 
+import java.util.function.LongConsumer;
 import io.tierstream.client.Event;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.ClusterClient;
@@ -28,7 +29,7 @@ public final class LatestReader {
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** An estimate of the memory that an event occupies besides its key and value. */
-    private static final int EVENT_OVERHEAD_BYTES = 128;
+    static final int EVENT_OVERHEAD_BYTES = 128;
 
     private final ClusterClient cluster;
     private final StreamReader.Listener listener;
@@ -47,7 +48,7 @@ public final class LatestReader {
     /** Returns the latest event of {@code key}. It fails after the request timeout. With a cached layout, only an event that may precede the start time needs the controller. */
     public static CompletableFuture<Optional<Event>> findEvent(
             ClusterClient cluster, LayoutCache layouts, String streamName, Bytes key) {
-        return startCursor(cluster, layouts, streamName, ReaderOptions.DEFAULT.withKey(key))
+        return startCursor(cluster, layouts, streamName, ReaderOptions.DEFAULT.withKey(key), ignored -> {})
                 .thenApply(start -> start.events.stream().findFirst());
     }
 
@@ -58,8 +59,22 @@ public final class LatestReader {
             String streamName,
             ReaderOptions options,
             StreamReader.Listener listener) {
+        return open(cluster, layouts, streamName, options, listener, ignored -> {});
+    }
+
+    /**
+     * Does the same for a node. {@code memoryMeter} receives each change of the bytes that have not been delivered yet. By
+     * throwing for an increase, which then does not count, it fails the read.
+     */
+    public static CompletableFuture<LatestReader> open(
+            ClusterClient cluster,
+            LayoutCache layouts,
+            String streamName,
+            ReaderOptions options,
+            StreamReader.Listener listener,
+            LongConsumer memoryMeter) {
         checkOptions(options);
-        return startCursor(cluster, layouts, streamName, options).thenApply(start -> {
+        return startCursor(cluster, layouts, streamName, options, memoryMeter).thenApply(start -> {
             var reader = new LatestReader(cluster, start.cursor, listener);
             cluster.getLoop().execute(() -> reader.deliverEvents(start.events));
             return reader;
@@ -79,13 +94,14 @@ public final class LatestReader {
     /** Stops reading. The listener receives no further callback. */
     public void close() {
         closed = true;
+        cursor.close();
     }
 
     /** A cached layout can be that of a deleted stream, or have segments that a restore has lost. */
     private static CompletableFuture<Start> startCursor(
-            ClusterClient cluster, LayoutCache layouts, String streamName, ReaderOptions options) {
+            ClusterClient cluster, LayoutCache layouts, String streamName, ReaderOptions options, LongConsumer memoryMeter) {
         return layouts.getLayout(streamName)
-                .thenCompose(layout -> fetchFirstEvents(cluster, layout, options))
+                .thenCompose(layout -> fetchFirstEvents(cluster, layout, options, memoryMeter))
                 .exceptionallyCompose(failure -> {
                     if (Failures.unwrapError(failure).getCode() != ErrorCode.DATA_EXPIRED) {
                         return CompletableFuture.failedFuture(failure);
@@ -93,21 +109,25 @@ public final class LatestReader {
                     layouts.removeLayout(streamName);
                     return cluster.fetchCurrentLayout(streamName, false)
                             .thenCompose(layout -> StreamStarts.detectDeletion(
-                                    cluster, layout.stream(), fetchFirstEvents(cluster, layout, options)));
+                                    cluster, layout.stream(), fetchFirstEvents(cluster, layout, options, memoryMeter)));
                 });
     }
 
     private static CompletableFuture<Start> fetchFirstEvents(
-            ClusterClient cluster, Layout layout, ReaderOptions options) {
+            ClusterClient cluster, Layout layout, ReaderOptions options, LongConsumer memoryMeter) {
         var filter = new EventFilter(options, layout.stream().config().routing());
-        var cursor = new LatestCursor(cluster, layout, filter, options.bufferBytes());
-        return cursor.fetchEvents().thenApply(events -> new Start(cursor, events));
+        var cursor = new LatestCursor(cluster, layout, filter, options.bufferBytes(), memoryMeter);
+        return cursor.fetchEvents().thenApply(events -> new Start(cursor, events)).whenComplete((start, error) -> {
+            if (error != null) {
+                cursor.close();
+            }
+        });
     }
 
     private void fetchEvents() {
         if (!closed) {
             Futures.handleOutcome(cluster.getLoop(), cursor.fetchEvents(), this::deliverEvents, error -> {
-                if (error.isRetryable()) {
+                if (error.isRetryable() && !cursor.isClosed()) {
                     cluster.getLoop().schedule(RETRY_DELAY_NANOS, this::fetchEvents);
                 } else {
                     StreamStarts.explainFailure(cluster, cursor.getStream(), error, this::fail);
