@@ -150,7 +150,8 @@ final class AdminHandler implements RequestHandler {
 
     /** Validates the parameters, and returns the operation without starting it. */
     private Supplier<CompletableFuture<Map<String, Object>>> prepareReport(String name) {
-        var admin = new AdminOperations(cluster);
+        ClusterClient scope = cluster.createCallScope(exchange::isFinished);
+        var admin = new AdminOperations(scope);
         HttpLoop loop = exchange.getLoop();
         return switch (route) {
             case DESCRIBE_STREAM ->
@@ -168,18 +169,18 @@ final class AdminHandler implements RequestHandler {
             }
             case LIST_SEGMENTS -> {
                 Instant fromTime = parameters.findTime("from");
-                yield () -> LineageReport.fetchLineage(cluster, name, fromTime, parameters::getClusterTime);
+                yield () -> LineageReport.fetchLineage(scope, name, fromTime, parameters::getClusterTime);
             }
             case LIST_GROUPS -> {
                 boolean includesLags = parameters.getFlag("lag");
                 yield () -> {
                     ResponseMemory.Share memory = loop.getResponseMemory().openShare();
-                    return GroupListing.fetchGroups(cluster, loop.getWorkers(), name, includesLags, memory::addBytes)
+                    return GroupListing.fetchGroups(scope, loop.getWorkers(), name, includesLags, memory::addBytes)
                             .whenComplete((_, _) -> loop.getEventLoop().execute(memory::close));
                 };
             }
             case DESCRIBE_GROUP ->
-                () -> new GroupOperations(cluster, loop.getWorkers())
+                () -> new GroupOperations(scope, loop.getWorkers())
                         .describeGroup(name, parameters.getPathVariable("group"))
                         .thenApply(JsonReports::describeGroup);
             default -> throw new IllegalStateException("route=%s has no report".formatted(route));

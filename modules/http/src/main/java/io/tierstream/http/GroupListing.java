@@ -1,5 +1,6 @@
 package io.tierstream.http;
 
+import java.util.stream.Collectors;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.group.GroupOperations;
@@ -27,19 +28,7 @@ final class GroupListing {
     /** For the first retained events of the partitions in which a Kafka group has no commit. */
     static final long SEARCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private static final int MAX_PARALLEL_GROUP_COUNT = 32;
-
-    private final GroupOperations operations;
-    private final Layout layout;
-    private final Iterator<GroupSummary> remainingGroups;
-    private final Map<String, Long> lagsByName = new HashMap<>();
-    private final CompletableFuture<Map<String, Long>> result = new CompletableFuture<>();
-
-    private GroupListing(GroupOperations operations, Layout layout, List<GroupSummary> groups) {
-        this.operations = operations;
-        this.layout = layout;
-        this.remainingGroups = groups.iterator();
-    }
+    private GroupListing() {}
 
     static CompletableFuture<Map<String, Object>> fetchGroups(
             ClusterClient cluster,
@@ -55,8 +44,8 @@ final class GroupListing {
                     ? cluster.fetchCurrentLayout(streamName, true).thenCompose(layout -> {
                         memoryMeter.accept(StreamReports.HEAP_BYTES_PER_TAIL
                                 * layout.segments().size()
-                                * Math.min(groups.size(), MAX_PARALLEL_GROUP_COUNT));
-                        return new GroupListing(operations, layout, groups).fetchLags(cluster);
+                                * Math.min(groups.size(), LagQuery.MAX_PARALLEL_GROUP_COUNT));
+                        return fetchLags(cluster, workers, layout, groups);
                     })
                     : CompletableFuture.completedFuture(Map.of());
             return lags.thenCombine(
@@ -64,29 +53,14 @@ final class GroupListing {
         });
     }
 
-    /** Omits a group that is late, has been deleted, or has lost its position to retention. */
-    private CompletableFuture<Map<String, Long>> fetchLags(ClusterClient cluster) {
-        Timer timer = cluster.getLoop().schedule(LAG_TIMEOUT_NANOS, () -> result.complete(lagsByName));
-        Futures.collectResults(IntStream.range(0, MAX_PARALLEL_GROUP_COUNT)
-                        .mapToObj(_ -> fetchRemainingLags())
-                        .toList())
-                .thenRun(() -> {
-                    timer.cancel();
-                    result.complete(lagsByName);
-                });
-        return result;
-    }
-
-    private CompletableFuture<Boolean> fetchRemainingLags() {
-        if (result.isDone() || !remainingGroups.hasNext()) {
-            return CompletableFuture.completedFuture(true);
-        }
-        String name = remainingGroups.next().name();
-        return operations
-                .describeGroup(
-                        layout.homeContainerId(), new GroupKey(layout.stream().streamId(), name))
-                .thenAccept(description -> lagsByName.put(name, description.lagEventCount()))
-                .exceptionally(_ -> null)
-                .thenCompose(_ -> fetchRemainingLags());
+    private static CompletableFuture<Map<String, Long>> fetchLags(
+            ClusterClient cluster, Executor workers, Layout layout, List<GroupSummary> groups) {
+        List<GroupKey> keys = groups.stream()
+                .map(group -> new GroupKey(layout.stream().streamId(), group.name()))
+                .toList();
+        return LagQuery.fetchLags(
+                        cluster, workers, layout.homeContainerId(), keys, LagQuery.MAX_PARALLEL_GROUP_COUNT, LAG_TIMEOUT_NANOS)
+                .thenApply(lags -> lags.entrySet().stream()
+                        .collect(Collectors.toMap(lag -> lag.getKey().name(), lag -> lag.getValue().eventCount())));
     }
 }

@@ -1,5 +1,6 @@
 package io.tierstream.http;
 
+import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -177,24 +178,25 @@ final class MetricsReport {
                         .build());
     }
 
-    void addGroups(ContainerMetrics container, Map<GroupName, GroupDescription> descriptions) {
+    void addGroups(ContainerMetrics container, Map<GroupKey, LagQuery.GroupLag> lags) {
         addGauge(
                 "unreported_groups",
                 "Reader groups that this scrape omits.",
                 createLabels(container.containerId()),
-                container.groupCount() - descriptions.size());
+                container.groupCount() - lags.size());
         Set<Labels> reportedLabels = new HashSet<>();
-        descriptions.forEach((group, description) -> {
+        container.groups().forEach(group -> {
+            LagQuery.GroupLag lag = lags.get(group.key());
             Labels labels =
                     Labels.of("stream", group.streamName(), "group", group.key().name());
-            if (reportedLabels.add(labels)) {
+            if (lag != null && reportedLabels.add(labels)) {
                 addGauge("group_lag_events", "Events after the committed positions.", labels, (double)
-                        description.lagEventCount());
+                        lag.eventCount());
                 addGauge(
                         "group_members",
                         "Members of the reader group.",
                         labels,
-                        description.members().size());
+                        lag.memberCount());
             }
         });
     }

@@ -47,6 +47,9 @@ final class NodeMonitor {
     /** Leaves out the groups whose lineage takes too long to follow, so that a scrape ends within its usual 10 s. */
     private static final long GROUP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** For each container, since one can have all groups of the node. */
+    private static final int MIN_PARALLEL_GROUP_COUNT = 16;
+
     private static final long NO_STREAM = -1;
 
     private final NodeInfo self;
@@ -189,7 +192,7 @@ final class NodeMonitor {
                         report.addContainer(containerId, result);
                         return result == null
                                 ? CompletableFuture.<Void>completedFuture(null)
-                                : fetchGroupLags(result, report);
+                                : fetchGroupLags(result, containerIds.size(), report);
                     })
                     .thenCompose(lags -> lags));
         }
@@ -210,17 +213,15 @@ final class NodeMonitor {
         return groups.thenAccept(report::addKafkaGroups);
     }
 
-    private CompletableFuture<Void> fetchGroupLags(ContainerMetrics container, MetricsReport report) {
-        var groups = new GroupOperations(getCluster(), workers);
-        Map<GroupName, GroupDescription> descriptions = new LinkedHashMap<>();
-        var completion = new CompletableFuture<Void>();
-        loop.schedule(GROUP_TIMEOUT_NANOS, () -> completion.complete(null));
-        Futures.collectResults(container.groups().stream()
-                        .map(group -> groups.describeGroup(container.containerId(), group.key())
-                                .thenAccept(description -> descriptions.put(group, description)))
-                        .toList())
-                .whenComplete((_, _) -> completion.complete(null));
-        return completion.thenRun(() -> report.addGroups(container, descriptions));
+    private CompletableFuture<Void> fetchGroupLags(ContainerMetrics container, int containerCount, MetricsReport report) {
+        return LagQuery.fetchLags(
+                        getCluster(),
+                        workers,
+                        container.containerId(),
+                        container.groups().stream().map(GroupName::key).toList(),
+                        Math.max(LagQuery.MAX_PARALLEL_GROUP_COUNT / containerCount, MIN_PARALLEL_GROUP_COUNT),
+                        GROUP_TIMEOUT_NANOS)
+                .thenAccept(lags -> report.addGroups(container, lags));
     }
 
     private final class SharedResult<T> {

@@ -1,5 +1,12 @@
 package io.tierstream.client.group;
 
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.reader.StreamCut;
+import io.tierstream.protocol.model.KeyRange;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import io.tierstream.client.GroupDescription;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.reader.LineageWalk;
@@ -16,25 +23,76 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Counts the events after the positions of one group, by following the lineage from them to the tail. */
+/**
+ * Counts the events after the positions of one group, by following the lineage from them to the tail. It keeps no tail, and
+ * only those segment ids that it can meet again.
+ */
 final class LagCounter {
-    private LagCounter() {}
+    private final ClusterClient cluster;
+    private final GroupSnapshot snapshot;
+    private final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+    /** Of the segments with a position. */
+    private final Map<Long, Long> endOffsets = new HashMap<>();
+
+    /** The segments whose tails are still to be fetched, by id. */
+    private final NavigableMap<Long, SegmentInfo> pendingSegments = new TreeMap<>();
+
+    /** A successor has a greater id than its parents, so ids below all pending ones cannot occur again, and are removed. */
+    private final NavigableSet<Long> knownIds = new TreeSet<>();
+
+    private long eventCount;
+
+    private LagCounter(ClusterClient cluster, GroupSnapshot snapshot) {
+        this.cluster = cluster;
+        this.snapshot = snapshot;
+        for (SegmentState state : snapshot.segments()) {
+            addSegment(state.position().segment());
+            endOffsets.put(state.position().getSegmentId(), 0L);
+        }
+    }
 
     static CompletableFuture<GroupDescription> describeGroup(
             ClusterClient cluster, GroupSnapshot snapshot, @Nullable Long streamNonce) {
-        List<SegmentInfo> segments = snapshot.segments().stream()
-                .map(state -> state.position().segment())
-                .toList();
-        return LineageWalk.collectTails(cluster, segments, Integer.MAX_VALUE)
-                .thenApply(walk -> createDescription(snapshot, walk.getTails(), streamNonce));
+        var counter = new LagCounter(cluster, snapshot);
+        counter.fetchPendingTails();
+        return counter.completion.thenApply(ignored -> counter.createDescription(streamNonce));
     }
 
-    private static GroupDescription createDescription(
-            GroupSnapshot snapshot, List<SegmentTail> tails, @Nullable Long streamNonce) {
-        Map<Long, Long> endOffsets = new HashMap<>();
-        tails.forEach(tail -> endOffsets.put(tail.segmentId(), tail.endOffset()));
-        long lagEventCount =
-                endOffsets.values().stream().mapToLong(Long::longValue).sum();
+    private void addSegment(SegmentInfo segment) {
+        if (knownIds.add(segment.segmentId())) {
+            pendingSegments.put(segment.segmentId(), segment);
+        }
+    }
+
+    private void fetchPendingTails() {
+        if (pendingSegments.isEmpty()) {
+            completion.complete(null);
+            return;
+        }
+        knownIds.headSet(pendingSegments.firstKey()).clear();
+        Futures.handleOutcome(
+                cluster.getLoop(),
+                StreamCut.fetchTails(cluster, List.copyOf(pendingSegments.values())),
+                tails -> {
+                    tails.forEach(this::addTail);
+                    fetchPendingTails();
+                },
+                completion::completeExceptionally);
+    }
+
+    /** A successor that does not overlap its sealed segment may be finished already. */
+    private void addTail(SegmentTail tail) {
+        KeyRange range = Objects.requireNonNull(pendingSegments.remove(tail.segmentId())).range();
+        eventCount += tail.endOffset();
+        endOffsets.replace(tail.segmentId(), tail.endOffset());
+        tail.successors().stream()
+                .filter(successor -> successor.range().overlaps(range))
+                .forEach(this::addSegment);
+    }
+
+    private GroupDescription createDescription(@Nullable Long streamNonce) {
+        long lagEventCount = eventCount;
         List<GroupDescription.Segment> segments = new ArrayList<>();
         for (SegmentState state : snapshot.segments()) {
             SegmentPosition position = state.position();
