@@ -67,7 +67,8 @@ final class GroupCommand {
                 }
                 // A prefix topic is no stream, and has only Kafka groups.
                 KafkaGroupDescription kafkaGroup = admin.describeKafkaGroups(streamName).stream()
-                        .filter(group -> group.name().equals(groupName))
+                        .filter(group -> group.name().equals(groupName)
+                                && group.streamName().equals(streamName))
                         .findFirst()
                         .orElseThrow(() -> exception.getCode() == ErrorCode.GROUP_NOT_FOUND
                                 ? exception

@@ -58,9 +58,12 @@ final class GroupReport {
 
     private static void printKafkaSummaries(List<KafkaGroupDescription> groups) {
         List<List<Object>> rows = new ArrayList<>();
-        rows.add(List.of("KAFKA GROUP", "MEMBERS", "LAG (EVENTS)"));
-        groups.forEach(group -> rows.add(
-                List.of(group.name(), group.memberCount(), Objects.toString(group.getLagEventCount(), "unknown"))));
+        rows.add(List.of("KAFKA GROUP", "MEMBERS", "LAG (EVENTS)", "TOPIC"));
+        groups.forEach(group -> rows.add(List.of(
+                group.name(),
+                group.memberCount(),
+                Objects.toString(group.getLagEventCount(), "unknown"),
+                group.streamName())));
         Output.printTable(rows);
     }
 

@@ -124,7 +124,7 @@ public interface Admin {
     /** Returns the reader groups of a stream in name order. */
     List<GroupSummary> listGroups(String streamName);
 
-    /** Returns the Kafka consumer groups that have committed an offset in a stream, with their lag. */
+    /** Returns the Kafka consumer groups that have committed an offset in a stream or in one of its prefix topics, with their lag in each. */
     List<KafkaGroupDescription> describeKafkaGroups(String streamName);
 
     /** Returns the members, the committed positions and the lag of a reader group. */

@@ -1,24 +1,19 @@
 package io.tierstream.http;
 
-import java.util.stream.Collectors;
 import io.tierstream.client.cluster.ClusterClient;
-import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.group.GroupOperations;
 import io.tierstream.client.kafka.KafkaGroupQuery;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.GroupMessage.GroupSummary;
-import io.tierstream.protocol.runtime.Timer;
 import io.tierstream.text.JsonReports;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 
 /** The reader groups and Kafka groups of a stream, and their lags. Confined to its cluster client's loop. */
 final class GroupListing {
@@ -40,7 +35,7 @@ final class GroupListing {
         var kafkaGroups =
                 new KafkaGroupQuery(cluster, workers, SEARCH_TIMEOUT_NANOS, memoryMeter).describeGroups(streamName);
         return operations.listGroups(streamName).thenCompose(groups -> {
-            CompletableFuture<Map<String, Long>> lags = includesLags
+            CompletableFuture<Map<String, Long>> lags = includesLags && !groups.isEmpty()
                     ? cluster.fetchCurrentLayout(streamName, true).thenCompose(layout -> {
                         memoryMeter.accept(StreamReports.HEAP_BYTES_PER_TAIL
                                 * layout.segments().size()
@@ -59,8 +54,15 @@ final class GroupListing {
                 .map(group -> new GroupKey(layout.stream().streamId(), group.name()))
                 .toList();
         return LagQuery.fetchLags(
-                        cluster, workers, layout.homeContainerId(), keys, LagQuery.MAX_PARALLEL_GROUP_COUNT, LAG_TIMEOUT_NANOS)
+                        cluster,
+                        workers,
+                        layout.homeContainerId(),
+                        keys,
+                        LagQuery.MAX_PARALLEL_GROUP_COUNT,
+                        LAG_TIMEOUT_NANOS)
                 .thenApply(lags -> lags.entrySet().stream()
-                        .collect(Collectors.toMap(lag -> lag.getKey().name(), lag -> lag.getValue().eventCount())));
+                        .collect(Collectors.toMap(
+                                lag -> lag.getKey().name(),
+                                lag -> lag.getValue().eventCount())));
     }
 }

@@ -1,8 +1,7 @@
 package io.tierstream.http;
 
-import java.util.function.BooleanSupplier;
-import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.group.GroupOperations;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.runtime.Timer;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Counts the lags of some reader groups of one container, a bounded number at a time. It sends no request after its timeout.
@@ -78,7 +78,11 @@ final class LagQuery {
                 .whenCompleteAsync(
                         (description, error) -> {
                             if (error == null) {
-                                lags.put(group, new GroupLag(description.lagEventCount(), description.members().size()));
+                                lags.put(
+                                        group,
+                                        new GroupLag(
+                                                description.lagEventCount(),
+                                                description.members().size()));
                             } else if (Failures.unwrapError(error).isRetryable()
                                     && cluster.getLoop().getNanos() - startNanos > FIRST_ATTEMPT_NANOS) {
                                 deferredGroups.add(group);

@@ -1,6 +1,5 @@
 package io.tierstream.http;
 
-import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -9,11 +8,10 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import io.tierstream.client.GroupDescription;
 import io.tierstream.client.KafkaGroupDescription;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
+import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.MetricsMessage.ContainerMetrics;
-import io.tierstream.protocol.message.MetricsMessage.GroupName;
 import io.tierstream.protocol.message.MetricsMessage.StageTotals;
 import io.tierstream.protocol.model.AppendStage;
 import io.tierstream.protocol.model.ClusterView;
@@ -190,13 +188,9 @@ final class MetricsReport {
             Labels labels =
                     Labels.of("stream", group.streamName(), "group", group.key().name());
             if (lag != null && reportedLabels.add(labels)) {
-                addGauge("group_lag_events", "Events after the committed positions.", labels, (double)
-                        lag.eventCount());
                 addGauge(
-                        "group_members",
-                        "Members of the reader group.",
-                        labels,
-                        lag.memberCount());
+                        "group_lag_events", "Events after the committed positions.", labels, (double) lag.eventCount());
+                addGauge("group_members", "Members of the reader group.", labels, lag.memberCount());
             }
         });
     }

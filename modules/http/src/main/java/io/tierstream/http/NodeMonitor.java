@@ -1,11 +1,9 @@
 package io.tierstream.http;
 
-import io.tierstream.client.GroupDescription;
 import io.tierstream.client.KafkaGroupDescription;
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
-import io.tierstream.client.group.GroupOperations;
 import io.tierstream.client.kafka.GroupTables;
 import io.tierstream.client.kafka.KafkaGroupQuery;
 import io.tierstream.protocol.message.MetricsMessage.ContainerMetrics;
@@ -213,7 +211,8 @@ final class NodeMonitor {
         return groups.thenAccept(report::addKafkaGroups);
     }
 
-    private CompletableFuture<Void> fetchGroupLags(ContainerMetrics container, int containerCount, MetricsReport report) {
+    private CompletableFuture<Void> fetchGroupLags(
+            ContainerMetrics container, int containerCount, MetricsReport report) {
         return LagQuery.fetchLags(
                         getCluster(),
                         workers,

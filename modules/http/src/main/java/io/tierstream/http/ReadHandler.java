@@ -1,12 +1,12 @@
 package io.tierstream.http;
 
-import io.tierstream.client.cluster.ClusterClient;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.buffer.ByteBuf;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
+import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.latest.LatestReader;
 import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.ReadMemory;

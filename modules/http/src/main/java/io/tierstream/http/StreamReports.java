@@ -26,7 +26,7 @@ final class StreamReports {
             boolean followsLineage,
             Supplier<CompletableFuture<Map<String, Object>>> report) {
         HttpLoop loop = exchange.getLoop();
-        ClusterClient cluster = exchange.getClients().getCluster();
+        ClusterClient cluster = exchange.getClients().getCluster().createTopicScope(); // A prefix topic has groups.
         loop.getSmallReports()
                 .submitReport(
                         exchange,

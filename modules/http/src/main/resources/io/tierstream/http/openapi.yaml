@@ -226,6 +226,7 @@ paths:
                       type: object
                       properties:
                         name: {type: string}
+                        topic: {type: string, description: The stream or one of its prefix topics.}
                         member_count: {type: integer}
                         lag_event_count: {type: integer}
                         partitions:

@@ -122,6 +122,7 @@ public final class JsonReports {
             KafkaGroupDescription group, List<KafkaGroupDescription.Partition> partitions) {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("name", group.name());
+        fields.put("topic", group.streamName());
         fields.put("member_count", group.memberCount());
         putLag(fields, group.getLagEventCount());
         fields.put(

@@ -16,8 +16,11 @@ import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
 import io.tierstream.protocol.message.GroupMessage.GroupSummary;
 import io.tierstream.protocol.message.GroupMessage.Groups;
 import io.tierstream.protocol.message.GroupMessage.ResetGroup;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.rpc.ChangeGuard;
+import io.tierstream.protocol.runtime.Completions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -40,10 +43,17 @@ public final class GroupOperations {
         this.workers = workers;
     }
 
+    /** A prefix topic has no reader groups. */
     public CompletableFuture<List<GroupSummary>> listGroups(String streamName) {
         return StreamGroups.locate(cluster, streamName)
                 .thenCompose(StreamGroups::listGroups)
-                .thenApply(Groups::groups);
+                .thenApply(Groups::groups)
+                .exceptionallyCompose(error -> Completions.hasCode(error, ErrorCode.STREAM_NOT_FOUND)
+                                && PrefixTopic.findStreamName(streamName) != null
+                        ? cluster.createTopicScope()
+                                .fetchCurrentLayout(streamName, false)
+                                .thenApply(topic -> List.of())
+                        : CompletableFuture.failedFuture(error));
     }
 
     public CompletableFuture<GroupDescription> describeGroup(String streamName, String groupName) {

@@ -1,25 +1,24 @@
 package io.tierstream.client.group;
 
-import io.tierstream.client.cluster.Futures;
-import io.tierstream.client.reader.StreamCut;
-import io.tierstream.protocol.model.KeyRange;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import io.tierstream.client.GroupDescription;
 import io.tierstream.client.cluster.ClusterClient;
-import io.tierstream.client.reader.LineageWalk;
+import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.reader.StreamCut;
 import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
 import io.tierstream.protocol.message.GroupMessage.SegmentState;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +82,8 @@ final class LagCounter {
 
     /** A successor that does not overlap its sealed segment may be finished already. */
     private void addTail(SegmentTail tail) {
-        KeyRange range = Objects.requireNonNull(pendingSegments.remove(tail.segmentId())).range();
+        KeyRange range =
+                Objects.requireNonNull(pendingSegments.remove(tail.segmentId())).range();
         eventCount += tail.endOffset();
         endOffsets.replace(tail.segmentId(), tail.endOffset());
         tail.successors().stream()

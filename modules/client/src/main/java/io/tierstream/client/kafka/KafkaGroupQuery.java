@@ -11,6 +11,7 @@ import io.tierstream.protocol.message.TableMessage.FindTables;
 import io.tierstream.protocol.message.TableMessage.FoundTables;
 import io.tierstream.protocol.message.TableMessage.NamedTable;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.runtime.Completions;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,7 +22,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One look at the Kafka consumer groups. Its memory grows with the committed offsets plus the partitions, not with the product of
@@ -56,22 +59,41 @@ public final class KafkaGroupQuery {
         this.memoryMeter = memoryMeter;
     }
 
-    /** Describes the groups with an offset in the stream, in name order. */
+    /** Describes the groups with an offset in the stream, in name order, and then those of each of its prefix topics. */
     public CompletableFuture<List<KafkaGroupDescription>> describeGroups(String streamName) {
         return cluster.fetchCurrentLayout(streamName, false)
-                .thenCompose(layout -> findGroups(GroupTables.formatKeyPrefix(streamName), Integer.MAX_VALUE));
+                .thenCompose(layout -> findGroups(
+                                GroupTables.formatKeyPrefix(streamName), Integer.MAX_VALUE, topic -> true)
+                        .thenCompose(ownGroups -> describePrefixGroups(layout.stream())
+                                .thenApply(prefixGroups -> Stream.concat(ownGroups.stream(), prefixGroups.stream())
+                                        .toList())));
+    }
+
+    /** The names of other streams can start like those of the prefix topics. */
+    private CompletableFuture<List<KafkaGroupDescription>> describePrefixGroups(StreamInfo stream) {
+        return stream.findOwnPrefixTopic() != null
+                        || stream.getTopic().prefixTopics().isEmpty()
+                ? CompletableFuture.completedFuture(List.of())
+                : findGroups(
+                        stream.name() + ".",
+                        Integer.MAX_VALUE,
+                        topic -> stream.getTopic().findPrefixTopic(topic) != null);
     }
 
     /** Describes the first {@code maxGroupCount} groups, once for each of their streams. */
     public CompletableFuture<List<KafkaGroupDescription>> describeAllGroups(int maxGroupCount) {
-        return findGroups("", maxGroupCount);
+        return findGroups("", maxGroupCount, topic -> true);
     }
 
-    private CompletableFuture<List<KafkaGroupDescription>> findGroups(String keyPrefix, int maxGroupCount) {
+    private CompletableFuture<List<KafkaGroupDescription>> findGroups(
+            String keyPrefix, int maxGroupCount, Predicate<String> topicFilter) {
         var request = new FindTables(GroupTables.TABLE_PREFIX, true, keyPrefix, GroupSnapshot.TABLE_KEY, maxGroupCount);
         return cluster.callContainer(GroupTables.CONTAINER_ID, request, FoundTables.class)
                 .thenApply(this::decodeGroups)
-                .thenCompose(this::describeStreams);
+                .thenCompose(groupsByTopic -> {
+                    groupsByTopic.keySet().removeIf(topicFilter.negate());
+                    return describeStreams(groupsByTopic);
+                });
     }
 
     /** Returns the groups of each topic. */

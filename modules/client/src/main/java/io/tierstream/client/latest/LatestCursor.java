@@ -1,6 +1,5 @@
 package io.tierstream.client.latest;
 
-import java.util.function.LongConsumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -34,6 +33,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -240,7 +240,8 @@ final class LatestCursor {
                 new KeyRange(firstKey, keys.end()),
                 segmentIds,
                 pageBytes,
-                getStream().configVersion(), source.recentOnly);
+                getStream().configVersion(),
+                source.recentOnly);
         return cluster.callContainer(source.containerId, request, LatestEvents.class)
                 .thenAccept(page -> {
                     source.uncheckedIds.subList(0, segmentIds.size()).clear();

@@ -1,6 +1,5 @@
 package io.tierstream.client.latest;
 
-import java.util.function.LongConsumer;
 import io.tierstream.client.Event;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.ClusterClient;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +99,11 @@ public final class LatestReader {
 
     /** A cached layout can be that of a deleted stream, or have segments that a restore has lost. */
     private static CompletableFuture<Start> startCursor(
-            ClusterClient cluster, LayoutCache layouts, String streamName, ReaderOptions options, LongConsumer memoryMeter) {
+            ClusterClient cluster,
+            LayoutCache layouts,
+            String streamName,
+            ReaderOptions options,
+            LongConsumer memoryMeter) {
         return layouts.getLayout(streamName)
                 .thenCompose(layout -> fetchFirstEvents(cluster, layout, options, memoryMeter))
                 .exceptionallyCompose(failure -> {
@@ -117,11 +121,13 @@ public final class LatestReader {
             ClusterClient cluster, Layout layout, ReaderOptions options, LongConsumer memoryMeter) {
         var filter = new EventFilter(options, layout.stream().config().routing());
         var cursor = new LatestCursor(cluster, layout, filter, options.bufferBytes(), memoryMeter);
-        return cursor.fetchEvents().thenApply(events -> new Start(cursor, events)).whenComplete((start, error) -> {
-            if (error != null) {
-                cursor.close();
-            }
-        });
+        return cursor.fetchEvents()
+                .thenApply(events -> new Start(cursor, events))
+                .whenComplete((start, error) -> {
+                    if (error != null) {
+                        cursor.close();
+                    }
+                });
     }
 
     private void fetchEvents() {

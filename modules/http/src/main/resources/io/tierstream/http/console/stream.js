@@ -7,7 +7,7 @@ import { Panel } from "./panel.js";
 /**
  * @typedef {{id: string, routing: string, epoch: number, start_time?: string, active_segment_count: number,
  *   event_count: number, appended_bytes: number, stored_bytes: number, untiered_bytes: number}} Stream
- * @typedef {{name: string, member_count: number, lag_event_count?: number}} Group
+ * @typedef {{name: string, topic?: string, member_count: number, lag_event_count?: number}} Group
  */
 
 /** Dispatched on `window` when the selected name stands for another stream than before, or for none any longer. */
@@ -98,9 +98,12 @@ async function refreshGroups(streamPath, signal) {
   const listing = await fetchJson(`${streamPath}/groups`, { lag: "true" }, signal);
   /** @param {Group} group */
   const getLag = (group) => group.lag_event_count ?? Number.MAX_VALUE;
+  /** @param {Group} group */
+  const describeKafkaProtocol = ({ topic }) =>
+    topic === undefined || streamPath.endsWith(`/${topic}`) ? "Kafka" : `Kafka, topic ${topic}`;
   const rows = [
     ...listing.groups.map((group) => ({ group, protocol: "native" })),
-    ...(listing.kafka_groups ?? []).map((group) => ({ group, protocol: "Kafka" })),
+    ...(listing.kafka_groups ?? []).map((group) => ({ group, protocol: describeKafkaProtocol(group) })),
   ]
     .sort((left, right) => getLag(right.group) - getLag(left.group))
     .map(({ group, protocol }) => [
