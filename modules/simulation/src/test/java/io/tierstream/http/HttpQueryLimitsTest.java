@@ -83,7 +83,8 @@ class HttpQueryLimitsTest {
         var address = Objects.requireNonNull(client.getViewTracker().getView().findOwnerAddress(containerId));
         world.getNetwork().blockService(address, Service.ofContainer(containerId));
 
-        List<EmbeddedChannel> lookups = Stream.generate(this::startLookup).limit(20).toList();
+        List<EmbeddedChannel> lookups =
+                Stream.generate(this::startLookup).limit(20).toList();
         world.runFor(Duration.ofMillis(200));
 
         // The limit of 2 MiB is exceeded by the seventh page.
@@ -147,7 +148,8 @@ class HttpQueryLimitsTest {
     private NodeMonitor createMonitor(Layout layout) {
         ClusterView view = awaitResult(client.fetchView(TIMEOUT));
         int nodeId = view.containers().get(layout.homeContainerId()).nodeId();
-        var monitor = new NodeMonitor(Objects.requireNonNull(view.findMember(nodeId)).node(), loop, loop);
+        var monitor =
+                new NodeMonitor(Objects.requireNonNull(view.findMember(nodeId)).node(), loop, loop);
         monitor.onViewChanged(view);
         world.runFor(Duration.ofMillis(1));
         return monitor;

@@ -127,7 +127,9 @@ class LatestProgressTest {
     private static RestoreScenario createScenario(long memoryBytes) {
         long intervalNanos = Duration.ofSeconds(1).toNanos();
         StoreConfig config = StoreConfig.createDefault(memoryBytes)
-                .withWindow(Math.min(memoryBytes / 16, 16 << 20), Duration.ofSeconds(5).toNanos())
+                .withWindow(
+                        Math.min(memoryBytes / 16, 16 << 20),
+                        Duration.ofSeconds(5).toNanos())
                 .withCatalog(CatalogConfig.create(intervalNanos, 0, intervalNanos, 0));
         return new RestoreScenario(1, config, 3);
     }

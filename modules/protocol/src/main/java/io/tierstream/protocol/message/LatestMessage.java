@@ -61,7 +61,8 @@ public sealed interface LatestMessage extends Message {
             KeyRange keys,
             List<Long> segmentIds,
             int maxBytes,
-            @Since(value = 5, ignorable = true) long configVersion, @Since(value = 5, ignorable = true) boolean recentOnly)
+            @Since(value = 5, ignorable = true) long configVersion,
+            @Since(value = 5, ignorable = true) boolean recentOnly)
             implements LatestMessage {}
 
     /**
@@ -78,7 +79,8 @@ public sealed interface LatestMessage extends Message {
             List<LatestEvent> events,
             @Nullable Bytes nextKey,
             List<SegmentInfo> successors,
-            @Since(value = 5, ignorable = true) long maxStartTimeMicros, @Since(value = 5, ignorable = true) long maxOmittedTimeMicros)
+            @Since(value = 5, ignorable = true) long maxStartTimeMicros,
+            @Since(value = 5, ignorable = true) long maxOmittedTimeMicros)
             implements LatestMessage {}
 
     /** Asks for the records of events that {@link LatestEvents} named without them. The result is {@link LoadedEvents}. */

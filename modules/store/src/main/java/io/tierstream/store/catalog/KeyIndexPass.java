@@ -1,17 +1,14 @@
 package io.tierstream.store.catalog;
 
-import java.util.Iterator;
 import io.netty.buffer.ByteBuf;
-import io.tierstream.store.catalog.UnindexedSlices.Step;
 import io.tierstream.chunk.KeyReader;
-import io.tierstream.chunk.PageIndex;
-import io.tierstream.chunk.SliceReader;
 import io.tierstream.protocol.message.LatestMessage.LatestEvent;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.store.catalog.UnindexedSlices.Step;
 import io.tierstream.store.index.IndexEntry;
 import io.tierstream.store.index.IndexEntry.KeyIndexState;
 import io.tierstream.store.index.IndexEntry.KeyProgress;
@@ -19,12 +16,9 @@ import io.tierstream.store.index.IndexEntry.LatestKey;
 import io.tierstream.store.index.IndexKey;
 import io.tierstream.store.index.IndexRange;
 import io.tierstream.store.index.Tasks;
-import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.StoredStream;
-import java.util.ArrayDeque;
-import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +26,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -164,7 +157,8 @@ final class KeyIndexPass {
         return Tasks.repeatWhileTrue(() -> remaining
                         .fetchSteps(maxBytes)
                         .thenCompose(steps -> addSteps(steps.iterator(), maxBytes))
-                        .thenApply(_ -> remaining.hasRemainingSteps() && !committedInTurn && turnStepCount < maxBatchCount))
+                        .thenApply(_ ->
+                                remaining.hasRemainingSteps() && !committedInTurn && turnStepCount < maxBatchCount))
                 .thenCompose(_ -> batchOffsets.isEmpty() ? CompletableFuture.completedFuture(null) : commitBatch());
     }
 

@@ -37,7 +37,12 @@ final class UnindexedSlices {
      * @param range the part of {@code slice} with the keys, or null until it has been located
      * @param bytes of {@code range}, on the heap, or null until they have been fetched
      */
-    record Step(Segment segment, long progressOffset, @Nullable Slice slice, @Nullable Slice range, @Nullable ByteBuf bytes) {
+    record Step(
+            Segment segment,
+            long progressOffset,
+            @Nullable Slice slice,
+            @Nullable Slice range,
+            @Nullable ByteBuf bytes) {
         long getByteCount() {
             return range == null ? 0 : range.byteLength();
         }
@@ -47,7 +52,8 @@ final class UnindexedSlices {
     private record SegmentCursor(long segmentId, long offset, long endOffset) {}
 
     /** {@code offsets} has the progress by segment id. */
-    UnindexedSlices(CatalogContext context, Catalog catalog, long streamId, List<Long> segmentIds, Map<Long, Long> offsets) {
+    UnindexedSlices(
+            CatalogContext context, Catalog catalog, long streamId, List<Long> segmentIds, Map<Long, Long> offsets) {
         this.context = context;
         this.catalog = catalog;
         this.streamId = streamId;
@@ -92,7 +98,8 @@ final class UnindexedSlices {
             StoredStream stream = context.getState().findLiveStream(streamId);
             if (found.isEmpty()
                     || stream == null
-                    || stream.getPendingRemovals().stream().anyMatch(removal -> removal.containsSegment(cursor.segmentId))) {
+                    || stream.getPendingRemovals().stream()
+                            .anyMatch(removal -> removal.containsSegment(cursor.segmentId))) {
                 return CompletableFuture.completedFuture(null);
             }
             Segment segment = found.get();
@@ -135,10 +142,11 @@ final class UnindexedSlices {
         if (step.slice == null || step.range == null) {
             return CompletableFuture.completedFuture(step);
         }
-        return catalog.checkSliceRead(step.segment, step.slice, context.bucket().readSlice(step.range, (range, bytes) -> {
-            SliceReader.verifyChecksum(range, bytes);
-            return new Step(step.segment, step.progressOffset, step.slice, range, bytes);
-        }));
+        return catalog.checkSliceRead(
+                step.segment, step.slice, context.bucket().readSlice(step.range, (range, bytes) -> {
+                    SliceReader.verifyChecksum(range, bytes);
+                    return new Step(step.segment, step.progressOffset, step.slice, range, bytes);
+                }));
     }
 
     private static <T> List<T> removeFirst(Deque<T> queue, int maxCount) {
@@ -149,7 +157,8 @@ final class UnindexedSlices {
         return removed;
     }
 
-    private static CompletableFuture<List<Step>> mapAll(List<Step> steps, Function<Step, CompletableFuture<Step>> task) {
+    private static CompletableFuture<List<Step>> mapAll(
+            List<Step> steps, Function<Step, CompletableFuture<Step>> task) {
         List<CompletableFuture<Step>> results = steps.stream().map(task).toList();
         return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());

@@ -137,7 +137,8 @@ public final class LatestService {
                             retained,
                             page.nextKey(),
                             successors,
-                            estimateMaxStartMicros(stream, request.configVersion()), found.maxOmittedMicros);
+                            estimateMaxStartMicros(stream, request.configVersion()),
+                            found.maxOmittedMicros);
                 });
     }
 

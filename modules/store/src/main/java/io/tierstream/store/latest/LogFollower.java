@@ -1,9 +1,8 @@
 package io.tierstream.store.latest;
 
-import io.tierstream.store.state.StoredStream;
-import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.message.LatestMessage.LatestEvent;
+import io.tierstream.protocol.message.RetentionMessage.StoredInterval;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
@@ -13,6 +12,7 @@ import io.tierstream.store.catalog.Catalog;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.log.EntryLoader;
+import io.tierstream.store.state.StoredStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -126,7 +126,8 @@ final class LogFollower {
                 indexUpdate = catalog.getKeyIndex().updateStream(streamId);
             }
             awaited = !indexUpdate.isDone()
-                    && (awaited || tables.stream().filter(table -> table.awaited).count() < MAX_AWAITED_TABLES);
+                    && (awaited
+                            || tables.stream().filter(table -> table.awaited).count() < MAX_AWAITED_TABLES);
             return indexUpdate;
         }
 
@@ -140,7 +141,9 @@ final class LogFollower {
 
         /** The latest of the indexed tables is the best, and without one the earliest table, whose update ends first. */
         boolean isBetterThan(FollowedTable other) {
-            return isIndexed() != other.isIndexed() ? isIndexed() : isIndexed() == (sequenceNumber > other.sequenceNumber);
+            return isIndexed() != other.isIndexed()
+                    ? isIndexed()
+                    : isIndexed() == (sequenceNumber > other.sequenceNumber);
         }
 
         boolean isUnneeded(long nowNanos) {
@@ -226,7 +229,10 @@ final class LogFollower {
         long excessBytes = tables.stream().mapToLong(table -> table.byteCount).sum() - getMemoryBytes();
         long excessCount = tables.stream().filter(FollowedTable::isPartial).count() - MAX_PARTIAL_TABLES;
         for (FollowedTable table : List.copyOf(tables)) {
-            if ((excessBytes > 0 || (excessCount > 0 && table.isPartial())) && table.queries.isEmpty() && !table.awaited && !table.equals(tables.getLast())) {
+            if ((excessBytes > 0 || (excessCount > 0 && table.isPartial()))
+                    && table.queries.isEmpty()
+                    && !table.awaited
+                    && !table.equals(tables.getLast())) {
                 excessBytes -= table.byteCount;
                 excessCount -= table.isPartial() ? 1 : 0;
                 tables.remove(table);
@@ -243,7 +249,8 @@ final class LogFollower {
 
     /** Divides the memory that the smaller tables leave among the larger ones. */
     private long computeFairShareBytes() {
-        long[] sizes = tables.stream().mapToLong(table -> table.byteCount).sorted().toArray();
+        long[] sizes =
+                tables.stream().mapToLong(table -> table.byteCount).sorted().toArray();
         long freeBytes = getMemoryBytes();
         for (int index = 0; index < sizes.length; index++) {
             long shareBytes = freeBytes / (sizes.length - index);
@@ -362,7 +369,8 @@ final class LogFollower {
             answer.query.result.completeExceptionally(new TierstreamException(
                     ErrorCode.THROTTLED, "the stream's untiered keys exceed the memory for lookups"));
         } else {
-            answer.query.result.complete(new Result(answer.page, answer.table::updateIndex, answer.table.maxEarlierMicros));
+            answer.query.result.complete(
+                    new Result(answer.page, answer.table::updateIndex, answer.table.maxEarlierMicros));
         }
     }
 

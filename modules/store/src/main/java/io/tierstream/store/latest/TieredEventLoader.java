@@ -1,23 +1,18 @@
 package io.tierstream.store.latest;
 
 import io.netty.buffer.ByteBuf;
-import io.tierstream.chunk.PageIndex;
-import io.tierstream.protocol.model.KeyRange;
-import io.tierstream.store.index.BucketClient;
-import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import io.tierstream.chunk.DecodedSlice;
+import io.tierstream.chunk.PageIndex;
 import io.tierstream.chunk.SliceReader;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.message.LatestMessage.LatestEvent;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.store.catalog.Catalog;
+import io.tierstream.store.index.BucketClient;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.state.Segment;
@@ -26,11 +21,15 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /** Reads single tiered events by position, and caches them. Confined to the container's loop. */
 final class TieredEventLoader {
@@ -98,14 +97,13 @@ final class TieredEventLoader {
 
         CompletableFuture<Boolean> runRound() {
             int firstIndex = countLoadedEvents();
-            if (firstIndex == endIndex
-                    || (firstIndex > 0 && context.loop().getNanos() - startNanos > MAX_LOAD_NANOS)) {
+            if (firstIndex == endIndex || (firstIndex > 0 && context.loop().getNanos() - startNanos > MAX_LOAD_NANOS)) {
                 return CompletableFuture.completedFuture(false);
             }
             List<SliceRead> reads = new ArrayList<>();
             var nextIndex = new AtomicInteger(firstIndex);
-            return Tasks.repeatWhileTrue(() ->
-                            planEvent(nextIndex.getAndIncrement(), reads).thenApply(_ -> nextIndex.get() < events.size()))
+            return Tasks.repeatWhileTrue(() -> planEvent(nextIndex.getAndIncrement(), reads)
+                            .thenApply(_ -> nextIndex.get() < events.size()))
                     .thenCompose(_ -> Tasks.mapInParallel(reads, read -> readRecords(streamId, read)))
                     .thenApply(recordMaps -> {
                         recordMaps.forEach(this::addRecords);
@@ -138,7 +136,8 @@ final class TieredEventLoader {
                 return CompletableFuture.completedFuture(null);
             }
             return findRead(streamId, event)
-                    .thenAccept(found -> found.ifPresentOrElse(reads::add, () -> results.put(index, event.withRecord(null))));
+                    .thenAccept(found ->
+                            found.ifPresentOrElse(reads::add, () -> results.put(index, event.withRecord(null))));
         }
 
         void addRecords(Map<Position, Bytes> records) {
@@ -178,7 +177,8 @@ final class TieredEventLoader {
         var load = new Load(streamId, events, maxBytes);
         return Tasks.repeatWhileTrue(load::runRound)
                 .whenComplete((_, _) -> runningCount--)
-                .thenApply(_ -> List.copyOf(load.results.headMap(load.countLoadedEvents()).values()));
+                .thenApply(_ -> List.copyOf(
+                        load.results.headMap(load.countLoadedEvents()).values()));
     }
 
     /** Returns no read if the event's slice has been dropped. */
@@ -215,7 +215,8 @@ final class TieredEventLoader {
                 .orElseThrow();
         Slice indexRange = PageIndex.locateIndex(read.slice);
         CompletableFuture<Map<Position, Bytes>> records = indexRange == null
-                ? bucket.readSlice(read.slice, (slice, bytes) -> extractor.apply(SliceReader.decodeSlice(slice, bytes, keys)))
+                ? bucket.readSlice(
+                        read.slice, (slice, bytes) -> extractor.apply(SliceReader.decodeSlice(slice, bytes, keys)))
                 : bucket.readSlice(indexRange, SliceReader::decodePageIndex).thenCompose(index -> {
                     PageIndex.Selection selection = index.selectPages(read.slice, keys);
                     if (selection == null) {
