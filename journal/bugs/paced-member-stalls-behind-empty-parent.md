@@ -7,18 +7,16 @@
 **Cause.** Those events filled the container's credit window before the successor was assigned, so the container could not push its event.
 [paced-read-successor-stall](paced-read-successor-stall.md) had fixed this only for tiered slices.
 
-**Fix.** After a new subscription, the `TailChannel` of a paced reader grants credit for one push beyond the window. The container sends its oldest entry first.
-The channel grants twice as much whenever the last push has been released, and so stops when it has caught up with the delayed events.
+**First fix.** After a new subscription, the `TailChannel` granted credit for one push beyond the window, and twice as much whenever the last push had been released, up to two more windows.
+Each subscription of an empty parent admitted one large push of delayed events, so 30 of them used that credit up. An HTTP read had none.
 
-**Test.** `PacedMemberTest.readsTheSuccessorOfAnEmptyParentBeforeTheLaterEventsOfAnotherSegment`.
+**Fix.** That credit is deleted. While a segment waits for a full window, the pacer [frees the buffer](http-paced-read-starves-segments.md).
 
-**Cost.** Up to two more windows, within the documented three buffers of a paced reader. A successor still waits if delayed events fill those too,
-as the expected failure `PacedMemberTest.readsTheDescendantOfManyEmptyParentsAfterDelayedEventsFillTheCatchUpWindows` shows.
-A successor also waits in an HTTP read, whose memory is the node's.
+**Tests.** `PacedMemberTest.readsTheSuccessorOfAnEmptyParentBeforeTheLaterEventsOfAnotherSegment` and `readsTheDescendantOfManyEmptyParentsAfterDelayedEventsFillTheBuffer`,
+which was an expected failure.
 
-Such a wait does not reorder a key, since the group assigns a successor only after its parents are processed, and the pacer has one queue for each
-segment. Later events of other segments can come first, which the approximate interleaving of `--speed` permits.
+**Cost.** Discarded events are read again, through a new connection to their container.
 
 **Tiered slices.** The first test failed on most other seeds with tiered events. One urgent slice larger than the pipeline's second budget took all of it, and the
 descendant's small slice waited behind it. The largest slice of that budget no longer counts against it, which costs at most one slice of memory. Six seeds pass.
-The expected failure needs a later key in the descendant's container, so it creates its stream once all containers are ready.
+The second test needs a later key in the descendant's container, so it creates its stream once all containers are ready.

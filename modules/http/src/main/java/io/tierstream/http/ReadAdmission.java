@@ -15,6 +15,9 @@ final class ReadAdmission {
     /** About the decoded size of the largest slice. */
     private static final long PACED_READER_BYTES = 32 << 20;
 
+    /** A paced reader can use three times its buffer. */
+    private static final long PACED_BUFFER_BYTES = PACED_READER_BYTES / 3;
+
     private static final int MAX_WAITING_SLICE_COUNT = 32;
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -83,7 +86,7 @@ final class ReadAdmission {
         }
 
         long getBufferBytes() {
-            return large ? LARGE_BUFFER_BYTES : SMALL_BUFFER_BYTES;
+            return large ? LARGE_BUFFER_BYTES : pacedBytes > 0 ? PACED_BUFFER_BYTES : SMALL_BUFFER_BYTES;
         }
 
         /** Throws {@code THROTTLED} while the node is beyond its limit. */

@@ -26,6 +26,7 @@ final class SegmentCursor {
     private long endOffset = Long.MAX_VALUE;
     private long startMicros = Long.MIN_VALUE;
     private boolean seeking;
+    private boolean rewound;
     private int missingSliceCount;
 
     SegmentCursor(SegmentInfo segment, long offset, long fromMicros, EventFilter filter) {
@@ -37,6 +38,25 @@ final class SegmentCursor {
                 filter.getTimes().toMicros());
         this.eventTimes = filter.getEventTimes();
         this.seeking = times.fromMicros() != Long.MIN_VALUE;
+    }
+
+    /** Returns a cursor without an end at {@code eventOffset}, which is that of an event that this one has selected. */
+    SegmentCursor createRewound(long eventOffset, EventFilter filter) {
+        var cursor = new SegmentCursor(segment, eventOffset, times.fromMicros(), filter);
+        cursor.startOffset = startOffset;
+        cursor.startMicros = startMicros;
+        cursor.seeking = false;
+        cursor.rewound = true;
+        return cursor;
+    }
+
+    /** Returns whether the reader has had to discard events of this segment that it had read ahead. */
+    boolean isRewound() {
+        return rewound;
+    }
+
+    boolean hasAdvanced() {
+        return lastAppendTimeMicros != Long.MIN_VALUE;
     }
 
     SegmentInfo getSegment() {

@@ -8,10 +8,10 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +32,13 @@ public final class SegmentReader {
     private final Executor workers;
     private final EventFilter filter;
     private final Listener listener;
+    private final long bufferBytes;
     private final long tailBudgetBytes;
     private final SlicePipeline slices;
     private final Map<Integer, TailChannel> channels = new TreeMap<>();
     private final Map<Long, SegmentCursor> cursors = new TreeMap<>();
     /** The segments whose end waits for their delayed events. */
-    private final Set<Long> endingSegmentIds = new HashSet<>();
+    private final Map<Long, SegmentCursor> endingCursors = new HashMap<>();
 
     private @Nullable Pacer pacer;
     private @Nullable StreamCut endCut;
@@ -91,6 +92,7 @@ public final class SegmentReader {
         this.workers = workers;
         this.filter = filter;
         this.listener = listener;
+        this.bufferBytes = bufferBytes;
         this.tailBudgetBytes = bufferBytes / 4;
         this.slices = new SlicePipeline(cluster, workers, this, filter, bufferBytes - tailBudgetBytes);
     }
@@ -105,7 +107,14 @@ public final class SegmentReader {
         var origin = new PaceOrigin(cluster, cursors.values(), this::isReceiving);
         pacer = speed == null
                 ? null
-                : new Pacer(cluster.getLoop(), speed, filter.getEventTimes() != null, origin, listener::onEvents);
+                : new Pacer(
+                        cluster.getLoop(),
+                        speed,
+                        filter.getEventTimes() != null,
+                        origin,
+                        new PacerInput(),
+                        bufferBytes / 2,
+                        listener::onEvents);
     }
 
     /**
@@ -138,7 +147,7 @@ public final class SegmentReader {
 
     /** Returns whether any segment has been started, and has neither ended nor been stopped. */
     public boolean isReading() {
-        return !cursors.isEmpty() || !endingSegmentIds.isEmpty();
+        return !cursors.isEmpty() || !endingCursors.isEmpty();
     }
 
     /** Subscribes in a later task, when the channels that share the memory budget all exist. */
@@ -171,7 +180,7 @@ public final class SegmentReader {
         if (pacer != null) {
             pacer.discardSegment(segmentId);
         }
-        return endingSegmentIds.remove(segmentId) || cursor != null;
+        return endingCursors.remove(segmentId) != null || cursor != null;
     }
 
     /** See {@link Listener#getSliceCreditBytes}. */
@@ -221,6 +230,11 @@ public final class SegmentReader {
     /** Returns whether a paced reader needs {@code slice} before the events that it holds back. */
     boolean isUrgent(SegmentCursor cursor, Slice slice) {
         return pacer != null && pacer.isUrgent(cursor.getSegmentId(), slice.firstAppendTimeMicros());
+    }
+
+    /** See {@link Pacer#needsEvents}. */
+    boolean needsEvents(SegmentCursor cursor) {
+        return pacer == null || pacer.needsEvents(cursor.getSegmentId());
     }
 
     /** Returns whether the segment of {@code cursor} has neither ended nor been stopped. */
@@ -314,14 +328,14 @@ public final class SegmentReader {
     private void finishSegment(SegmentCursor cursor, List<SegmentInfo> successors) {
         if (cursors.remove(cursor.getSegmentId(), cursor)) {
             getChannel(cursor.getSegment()).unsubscribe(cursor);
-            endingSegmentIds.add(cursor.getSegmentId());
+            endingCursors.put(cursor.getSegmentId(), cursor);
             if (successors.isEmpty()) {
                 reportPosition(cursor);
             } else {
                 listener.onStartPosition(cursor.getStartPosition());
             }
             runAfterEvents(cursor, () -> {
-                endingSegmentIds.remove(cursor.getSegmentId());
+                endingCursors.remove(cursor.getSegmentId());
                 if (pacer != null) {
                     pacer.finishSegment(cursor.getSegmentId(), successors);
                 }
@@ -375,5 +389,42 @@ public final class SegmentReader {
 
     private boolean isDecodingDeferred() {
         return pacer == null && listener.prefersEncodedEvents();
+    }
+
+    private final class PacerInput implements Pacer.Input {
+        @Override
+        public boolean isBlocked() {
+            return cursors.values().stream()
+                    .anyMatch(cursor -> !isReceiving(cursor)
+                            && (slices.isReading(cursor)
+                                    ? slices.matchesNextSlice(cursor, slice -> isUrgent(cursor, slice))
+                                    : needsEvents(cursor)));
+        }
+
+        @Override
+        public boolean isOverdue() {
+            return cursors.values().stream()
+                    .anyMatch(cursor -> !isReceiving(cursor)
+                            && (slices.isReading(cursor)
+                                    ? slices.matchesNextSlice(
+                                            cursor,
+                                            slice -> Objects.requireNonNull(pacer)
+                                                    .isOverdue(cursor, slice.firstAppendTimeMicros()))
+                                    : cursor.isRewound() && needsEvents(cursor)));
+        }
+
+        @Override
+        public Runnable rewindSegment(Event event) {
+            SegmentCursor ended = endingCursors.remove(event.segmentId());
+            SegmentCursor previous = ended != null ? ended : Objects.requireNonNull(cursors.get(event.segmentId()));
+            previous.stop();
+            getChannel(previous.getSegment()).unsubscribe(previous);
+            SegmentCursor cursor = previous.createRewound(event.offset(), filter);
+            if (endCut != null) {
+                cursor.limitTo(endCut);
+            }
+            cursors.put(event.segmentId(), cursor);
+            return () -> continueSegment(cursor);
+        }
     }
 }

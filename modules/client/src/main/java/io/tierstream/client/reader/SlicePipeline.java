@@ -13,19 +13,18 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * are requested and decoded in order, and one may always be decoded, so the budget cannot deadlock.
  *
  * <p>A paced reader can hold its whole budget in events that are due much later than those of a segment that starts
- * afterwards. Urgent slices therefore have an {@link Overdraft} for fetching, and another for decoding.
+ * afterwards. Urgent slices therefore have an {@link Overdraft} for fetching, and another for decoding. If those are
+ * full too, its {@link Pacer} discards events. Their segment then reads slices only when it needs events, and few at first, since it may lose them again.
  *
  * <p>A merge needs a slice of each of its segments at once, and no later ones. It therefore gives each segment a credit of its own.
  */
@@ -66,10 +66,10 @@ final class SlicePipeline {
     private final NavigableSet<Undecoded> decodableReads =
             new TreeSet<>(Comparator.comparingLong(Undecoded::priority).thenComparingLong(Undecoded::number));
 
-    /** The runs that have left {@link #runsByTime} because their segments have no credit. */
+    /** The runs that have left {@link #runsByTime} because their segments have no credit, or need no slice yet. */
     private final List<Run> suspendedRuns = new ArrayList<>();
 
-    private final Set<SegmentCursor> readingCursors = new HashSet<>();
+    private final Map<SegmentCursor, Run> runsByCursor = new HashMap<>();
     private final Overdraft fetchOverdraft = new Overdraft();
     private final Overdraft decodingOverdraft = new Overdraft();
 
@@ -129,6 +129,7 @@ final class SlicePipeline {
         /** The decoded size of {@code reads}. */
         long pendingBytes;
 
+        long deliveredBytes;
         boolean firstSliceDelivered;
         boolean abandoned;
 
@@ -174,7 +175,7 @@ final class SlicePipeline {
     /** Delivers {@code slices} as far as the cursor needs them, and then calls {@link SegmentReader#continueSegment}. */
     void readSlices(SegmentCursor cursor, List<Slice> slices) {
         var run = new Run(cursor, slices);
-        readingCursors.add(cursor);
+        runsByCursor.put(cursor, run);
         if (!slices.isEmpty()) {
             runsByTime.add(run);
         }
@@ -183,7 +184,14 @@ final class SlicePipeline {
     }
 
     boolean isReading(SegmentCursor cursor) {
-        return readingCursors.contains(cursor);
+        return runsByCursor.containsKey(cursor);
+    }
+
+    /** Returns whether the cursor has a next slice, which satisfies {@code condition}. */
+    boolean matchesNextSlice(SegmentCursor cursor, Predicate<Slice> condition) {
+        Run run = runsByCursor.get(cursor);
+        Slice next = run == null ? null : run.reads.isEmpty() ? run.unrequested.peek() : run.reads.element().slice;
+        return next != null && condition.test(next);
     }
 
     /** Returns whether any read advances without a release by the consumer. */
@@ -225,7 +233,9 @@ final class SlicePipeline {
         requestSlices();
         startDecoding();
         requestSlices();
-        if (reader.isPaced() && !urgencyCheckScheduled && !(runsByTime.isEmpty() && decodableReads.isEmpty())) {
+        if (reader.isPaced()
+                && !urgencyCheckScheduled
+                && !(runsByTime.isEmpty() && suspendedRuns.isEmpty() && decodableReads.isEmpty())) {
             urgencyCheckScheduled = true;
             loop.schedule(URGENCY_CHECK_INTERVAL_NANOS, () -> {
                 urgencyCheckScheduled = false;
@@ -255,7 +265,10 @@ final class SlicePipeline {
                     && slice.firstAppendTimeMicros() < filter.getTimes().toMicros();
             long creditBytes = needed ? reader.getSliceCreditBytes(run.cursor) : SegmentReader.SHARED_CREDIT;
             boolean credited = creditBytes != SegmentReader.SHARED_CREDIT;
-            if (credited && run.pendingBytes >= creditBytes) {
+            boolean early = needed
+                    && run.cursor.isRewound()
+                    && (run.pendingBytes > run.deliveredBytes || !reader.needsEvents(run.cursor));
+            if (early || (credited && run.pendingBytes >= creditBytes)) {
                 suspendedRuns.add(runsByTime.remove());
                 continue;
             }
@@ -409,6 +422,7 @@ final class SlicePipeline {
         while (!closed && !run.reads.isEmpty() && run.reads.element().isComplete()) {
             Read read = run.reads.remove();
             run.pendingBytes -= estimateBytes(read.slice);
+            run.deliveredBytes += estimateBytes(read.slice);
             if (run.abandoned || run.cursor.isAtEnd()) {
                 resizeReservation(read, 0);
             } else {
@@ -423,7 +437,7 @@ final class SlicePipeline {
 
     private void abandonRun(Run run) {
         run.abandoned = true;
-        readingCursors.remove(run.cursor);
+        runsByCursor.remove(run.cursor);
     }
 
     private void deliverRead(Run run, Read read) {

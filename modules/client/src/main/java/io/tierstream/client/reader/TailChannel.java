@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One reader's subscriptions at one container. After a reconnection it subscribes again at each cursor's position. The
  * credit at the container and the bytes queued for the consumer together stay within one window, whatever the number of
- * segments, except for {@link #grantCatchUpCredit}. Confined to its event loop.
+ * segments. Confined to its event loop.
  */
 final class TailChannel implements OwnerConnection.Listener {
     /** A reader in shared memory reserves it before a push that exceeds its credit by more than this. */
@@ -55,20 +55,6 @@ final class TailChannel implements OwnerConnection.Listener {
     /** What {@link #pushAccount} holds for a push that has not arrived. */
     private long reservedBytes;
 
-    /** Whether a segment has been subscribed since the last catch-up credit. */
-    private boolean subscriptionAdded;
-
-    /** Whether the last grant was catch-up credit. */
-    private boolean catchingUp;
-
-    /** The part of {@code queuedBytes} that arrived on catch-up credit. */
-    private long catchUpQueuedBytes;
-
-    /** The payload that has arrived on the last catch-up credit. */
-    private long catchUpPayloadBytes;
-
-    private long pushCount;
-    private boolean lastPushReleased;
     private boolean closed;
 
     TailChannel(ClusterClient cluster, int containerId, SegmentReader reader, DecodeQueue input) {
@@ -80,7 +66,6 @@ final class TailChannel implements OwnerConnection.Listener {
     void subscribe(SegmentCursor cursor) {
         boolean wasWaiting = isWaiting();
         cursors.put(cursor.getSegmentId(), cursor);
-        subscriptionAdded = true;
         if (connection.isConnected() && unsubscribedIds.contains(cursor.getSegmentId())) {
             connection.reconnect("a segment was started again, and its old messages would look like a gap");
         } else if (connection.isConnected()) {
@@ -120,7 +105,6 @@ final class TailChannel implements OwnerConnection.Listener {
     @Override
     public void onConnected() {
         creditBytes = 0;
-        subscriptionAdded = true;
         unsubscribedIds.clear();
         if (reader.findSharedMemory() != null) {
             connection.send(new LimitOverdraft(MAX_SHARED_OVERDRAFT_BYTES));
@@ -206,25 +190,17 @@ final class TailChannel implements OwnerConnection.Listener {
         }
         long byteCount = decoded.getByteCount();
         queuedBytes += byteCount;
-        long catchUpBytes = catchingUp ? byteCount : 0;
-        catchUpQueuedBytes += catchUpBytes;
-        catchUpPayloadBytes += decoded.getPayloadBytes();
-        long pushNumber = ++pushCount;
-        lastPushReleased = false;
         // The listener counts the events once it has them, which for paced ones is later.
         long pacedBytes = reader.isPaced() ? takeReservation() : 0;
         long unpacedBytes = takeReservation();
         reader.deliverEvents(decoded.finishSelection(), byteCount, () -> {
             queuedBytes -= byteCount;
-            catchUpQueuedBytes -= catchUpBytes;
-            lastPushReleased |= pushNumber == pushCount;
             releasePushMemory(pacedBytes);
             grantCredit();
         });
         releasePushMemory(unpacedBytes);
         if (failure == null) {
             endedCursors.forEach(reader::continueSegment);
-            grantCatchUpCredit();
         } else {
             reader.fail(failure);
         }
@@ -253,36 +229,9 @@ final class TailChannel implements OwnerConnection.Listener {
         }
         long grantBytes = windowBytes - queuedBytes - creditBytes;
         if (grantBytes > windowBytes / 4 && connection.isConnected()) {
-            catchingUp = false;
-            sendCredit(grantBytes);
-        } else {
-            grantCatchUpCredit();
+            creditBytes += grantBytes;
+            connection.send(new GrantCredit(grantBytes));
         }
-    }
-
-    /**
-     * Lets the older events of a new subscription arrive while delayed events fill the window of a paced reader. The container
-     * sends the oldest entry first, so this requests one push, and twice as much whenever the last push has been released.
-     * Such pushes may take two more windows. A reader in shared memory has no budget for them.
-     */
-    private void grantCatchUpCredit() {
-        if (reader.isPaced()
-                && reader.findSharedMemory() == null
-                && creditBytes <= 0
-                && (subscriptionAdded || (catchingUp && lastPushReleased))
-                && connection.isConnected()
-                && catchUpQueuedBytes < 2 * reader.getWindowBytes()) {
-            long targetBytes = subscriptionAdded ? 1 : Math.min(2 * catchUpPayloadBytes, reader.getWindowBytes() / 4);
-            subscriptionAdded = false;
-            catchingUp = true;
-            catchUpPayloadBytes = 0;
-            sendCredit(targetBytes - creditBytes);
-        }
-    }
-
-    private void sendCredit(long grantBytes) {
-        creditBytes += grantBytes;
-        connection.send(new GrantCredit(grantBytes));
     }
 
     private void grantNeededCredit() {

@@ -6,7 +6,6 @@ import io.tierstream.client.Event;
 import io.tierstream.client.GroupOptions;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
-import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -125,10 +124,8 @@ class PacedMemberTest extends GroupFixture {
         assertDescendantIsReadFirst(1);
     }
 
-    /** Each subscription of an empty parent admits one large push of delayed events, until no catch-up credit remains. */
     @Test
-    @ExpectedFailure(bug = "paced-member-stalls-behind-empty-parent", message = "the events of the descendant")
-    void readsTheDescendantOfManyEmptyParentsAfterDelayedEventsFillTheCatchUpWindows() {
+    void readsTheDescendantOfManyEmptyParentsAfterDelayedEventsFillTheBuffer() {
         assertDescendantIsReadFirst(3000);
     }
 
