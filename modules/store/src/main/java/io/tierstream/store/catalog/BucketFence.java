@@ -28,6 +28,7 @@ final class BucketFence {
     private final FenceMonitor monitor;
     private final FenceChain chain;
     private final UnfencedChunkFinder unfencedChunks;
+    private final MissingChunkFinder missingChunks;
     private final Supplier<@Nullable String> lastManifestKey;
     private final int bucketIndex;
 
@@ -57,6 +58,7 @@ final class BucketFence {
         this.monitor = new FenceMonitor(context, bucketIndex);
         this.chain = new FenceChain(context, store, monitor, verifier, registry, bucketIndex);
         this.unfencedChunks = new UnfencedChunkFinder(context, objectStore, bucketIndex);
+        this.missingChunks = new MissingChunkFinder(context, objectStore, bucketIndex);
     }
 
     FenceChain getChain() {
@@ -69,8 +71,34 @@ final class BucketFence {
 
     /** A new owner's check, which writes nothing. Returns the last sequence of the chain. */
     CompletableFuture<Long> verifyBucket() {
+        return verifyRecords().thenCompose(lastSequence -> requireNewestChunks().thenApply(_ -> lastSequence));
+    }
+
+    /** The part of {@link #verifyBucket} that can show a rollback. */
+    CompletableFuture<Long> verifyRecords() {
         return chain.verifyListedRecords()
                 .thenCompose(lastSequence -> requireObjects().thenApply(_ -> lastSequence));
+    }
+
+    /**
+     * The rest of {@link #verifyBucket}. A cluster opens only after every container has passed it in the first bucket, so a failover
+     * does not repeat it there. An operator who has replaced the head has accepted the bucket as it is.
+     */
+    CompletableFuture<Void> requireNewestChunks() {
+        if (chain.getHeadSequence() == 0 || chain.isExtended() || (bucketIndex == 0 && registry.isOpen())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return missingChunks
+                .findMissingKey()
+                .thenCompose(key -> key.isEmpty()
+                        ? CompletableFuture.completedFuture(null)
+                        : store.readRecord(chain.getHeadSequence())
+                                .thenCompose(head -> head.isPresent() && head.get().content() == null
+                                        ? CompletableFuture.completedFuture(null)
+                                        : context.confirmOwnership().thenRun(() -> {
+                                            throw monitor.reportMissingChunk(key.get());
+                                        })))
+                .thenRun(monitor::clearMissingChunk);
     }
 
     /** Confirms this owner's first record. The earlier listing is repeated, since its sequence may have been deleted meanwhile. */

@@ -198,8 +198,14 @@ final class ContainerFence implements UploadFence {
         Timer answerTimer = context.getLoop().schedule(ANSWER_TIMEOUT_NANOS, () -> setPhase(phase, false));
         return claimer.claimIfPending()
                 .thenCompose(_ -> verifier.verifyManifests())
-                .thenCompose(_ -> first.verifyBucket())
+                .thenCompose(_ -> first.verifyRecords())
                 .thenCompose(lastSequence -> verifyExtraBuckets().thenApply(_ -> lastSequence))
+                .thenCompose(lastSequence -> {
+                    // The chunks show no rollback, so serving does not wait for them.
+                    answerTimer.cancel();
+                    setPhase(phase == Phase.UNCHECKED ? Phase.COMPARED : phase, true);
+                    return first.requireNewestChunks().thenApply(_ -> lastSequence);
+                })
                 .whenComplete((_, failure) -> {
                     answerTimer.cancel();
                     if (failure == null) {
@@ -229,7 +235,7 @@ final class ContainerFence implements UploadFence {
         }
         return Tasks.mapInParallel(
                         buckets.subList(1, buckets.size()),
-                        bucket -> bucket.observeCheck(bucket.verifyBucket())
+                        bucket -> bucket.observeCheck(bucket.verifyRecords())
                                 .<Void>handle((_, _) -> null)
                                 .acceptEither(context.bucket().awaitDelay(MAX_EXTRA_BUCKET_WAIT_NANOS), _ -> {}))
                 .thenRun(() -> {

@@ -28,6 +28,7 @@ final class FenceMonitor {
     private @Nullable Timer delayTimer;
 
     private boolean delayed;
+    private boolean chunkMissing;
     private String cause = NO_ANSWER;
 
     FenceMonitor(CatalogContext context, int bucketIndex) {
@@ -66,6 +67,13 @@ final class FenceMonitor {
                 ErrorCode.UNAVAILABLE, message, new TierstreamException(ErrorCode.OBJECT_NOT_FOUND, key));
     }
 
+    /** Like {@link #reportMissingObject}, but only {@link #clearMissingChunk} ends the problem, since each attempt checks the records first. */
+    TierstreamException reportMissingChunk(String key) {
+        TierstreamException error = reportMissingObject(key, "one of a stream's newest chunks");
+        chunkMissing = true;
+        return error;
+    }
+
     /** Returns whether {@code failure} is a result of {@link #reportMissingObject}. */
     static boolean isMissingObject(Throwable failure) {
         return Completions.unwrapFailure(failure).getCause() instanceof TierstreamException cause
@@ -73,11 +81,18 @@ final class FenceMonitor {
     }
 
     void clearMissingObject() {
-        incompleteReporter.clearProblem();
+        if (!chunkMissing) {
+            incompleteReporter.clearProblem();
+        }
+    }
+
+    void clearMissingChunk() {
+        chunkMissing = false;
+        clearMissingObject();
     }
 
     void clearProblems() {
-        clearMissingObject();
+        clearMissingChunk();
         clearDelay();
         cause = NO_ANSWER;
     }
