@@ -20,7 +20,7 @@ Its answers to the other voters carry the verdict, and the declaration counts on
 | Each voter adds 2^32 to the greatest term that it has heard | Built first. The sums differed, an inactive voter of a joint configuration cannot report its term, and `RatisJointElectionTest` elected nobody. |
 
 **Limits.** If no remaining node has seen the lost entry, the declaration is accepted, and the returning voter takes the others' log ([proof](../stale-controller-log.md#one-voter-is-old-and-one-is-lost)).
-A second accepted declaration repeats the first one's terms if every remaining log precedes that one. Only a declared voter that still returns is exposed to that; it was not tested.
+A second accepted declaration [repeated the first one's terms](second-declaration-diverges-voters.md).
 
 **Cost.** One replay on each voter for each declaration.
 

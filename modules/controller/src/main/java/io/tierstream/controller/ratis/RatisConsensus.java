@@ -72,6 +72,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
     private final VoterRecovery recovery;
     private final RaftTransport transport;
     private final ClientId clientId = ClientId.randomId();
+    private final long startTimeMillis = System.currentTimeMillis();
     private final Set<Query> pendingQueries = ConcurrentHashMap.newKeySet();
 
     /** Starts the server, polls it and submits proposals, in order. */
@@ -475,7 +476,8 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
                 recovered,
                 RaftPeers.toVoters(configuration.getCurrentPeers()),
                 RaftPeers.toVoters(configuration.getPreviousPeers()),
-                getPreview().findVerdict(lastEntry));
+                getPreview().findVerdict(lastEntry),
+                startTimeMillis);
     }
 
     private void saveClusterId(String clusterId) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -44,6 +45,12 @@ final class VoterRecovery {
 
     /** Exceeds the terms that a lost voter can have seen beyond the others. If it returns, equal terms would hide different entries. */
     static final long SKIPPED_TERM_COUNT = 1L << 32;
+
+    /** {@link #SKIPPED_TERM_COUNT} is then about 4 s, so the term of a declaration is never much ahead of the clock. */
+    private static final long TERMS_PER_MILLI = 1L << 20;
+
+    /** That of the year 2109. A wrong clock leaves terms for later elections. */
+    private static final long MAX_TIME_TERM = Long.MAX_VALUE / 2;
 
     private final int nodeId;
     private final List<RaftVoter> configuredVoters;
@@ -258,8 +265,7 @@ final class VoterRecovery {
                         .mapToLong(VoterState::term)
                         .reduce(barrierEntry.getTerm(), Math::max);
                 if (barrierEntry.equals(NO_ENTRY) && hasLostVoter(getAllVoters())) {
-                    // All voters compute the same, since an inactive one cannot tell a candidate a greater term.
-                    skippedTerm = (lastEntry.getTerm() / SKIPPED_TERM_COUNT + 1) * SKIPPED_TERM_COUNT;
+                    skippedTerm = computeSkippedTerm(lastEntry);
                     boundingTerm = Math.max(boundingTerm, skippedTerm);
                 }
             }
@@ -269,6 +275,22 @@ final class VoterRecovery {
             }
         }
         recovered = boundingEntry != null && getLastEntry(ownState).compareTo(boundingEntry) >= 0;
+    }
+
+    /**
+     * The remaining logs may have been rolled back past an earlier declaration, whose terms the lost voter still has. A rollback needs
+     * a restart, so the last start time orders this election after that one. All voters compute the same, since an inactive one
+     * cannot tell a candidate a greater term. So the times count only if every voter reports one.
+     */
+    private long computeSkippedTerm(TermIndex lastEntry) {
+        LongSummaryStatistics startTimes = findAnswers(getAllVoters())
+                .filter(state -> !isLost(state.nodeId()))
+                .mapToLong(VoterState::startTimeMillis)
+                .summaryStatistics();
+        long timeTerm = startTimes.getMin() > 0
+                ? Math.clamp(startTimes.getMax(), 0, MAX_TIME_TERM / TERMS_PER_MILLI) * TERMS_PER_MILLI
+                : 0;
+        return Math.max((lastEntry.getTerm() / SKIPPED_TERM_COUNT + 1) * SKIPPED_TERM_COUNT, timeTerm);
     }
 
     private boolean areAnswersSufficient(List<RaftVoter> voters) {

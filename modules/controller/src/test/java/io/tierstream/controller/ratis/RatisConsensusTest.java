@@ -187,6 +187,34 @@ class RatisConsensusTest {
         cluster.awaitEntries(List.of("a", "c", "d"));
     }
 
+    /** Voter 2 has forgotten the first declaration, whose longer log voter 1 still has. */
+    @Test
+    void voterReturnsWithTheLogOfTheOthersAfterASecondDeclaration() throws IOException {
+        startCluster("a");
+        cluster.stopAllVoters();
+        Path backup = directory.resolve("backup");
+        copyDirectory(cluster.getDirectory(2), backup);
+        startWithoutLostVoter(3, 1, 2);
+        cluster.commitEntries("b", "c", "d", "e");
+        cluster.stopAllVoters();
+        FileUtils.deleteFully(cluster.getDirectory(2));
+        Files.move(backup, cluster.getDirectory(2));
+        startWithoutLostVoter(1, 2, 3);
+        cluster.commitEntries("f");
+        cluster.stopAllVoters();
+
+        cluster.startVoters(1, 2, 3);
+        cluster.commitEntries("g");
+
+        cluster.awaitEntries(List.of("a", "f", "g"));
+    }
+
+    private void startWithoutLostVoter(int lostId, int... nodeIds) throws IOException {
+        cluster.startVoters(nodeIds);
+        IntStream.of(nodeIds).forEach(id -> awaitCondition(id, "until voters [%d] answer".formatted(lostId)));
+        IntStream.of(nodeIds).forEach(id -> cluster.getVoter(id).runOnLoop(log -> log.declareVoterLost(lostId)));
+    }
+
     @Test
     void declarationAcceptsALogWhoseWitnessedEntryFollowsItsSnapshot() throws IOException {
         startCluster("a");

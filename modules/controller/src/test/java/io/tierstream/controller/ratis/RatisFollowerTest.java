@@ -62,7 +62,7 @@ class RatisFollowerTest {
                 Map.of(1, cluster.getAddress(1), 2, cluster.getAddress(2), 3, cluster.getAddress(3));
         for (int nodeId : cluster.getOtherIds(FOLLOWER_ID)) {
             var config = new RatisConfig(nodeId, addresses, "127.0.0.1", cluster.getDirectory(nodeId), 20, null);
-            var state = new VoterState(nodeId, 0, 0, -1, false, config.getVoters(), List.of(), null);
+            var state = new VoterState(nodeId, 0, 0, -1, false, config.getVoters(), List.of(), null, 0);
             var network = new VoterNetwork(config, cluster.fatalErrors::add);
             network.serveCalls(Runnable::run, (_, _) -> state);
             leaders.add(network);

@@ -90,7 +90,7 @@ class RatisJointElectionTest {
         Map<Integer, Address> addresses =
                 Map.of(1, cluster.getAddress(1), 2, cluster.getAddress(2), 3, cluster.getAddress(3));
         var config = new RatisConfig(nodeId, addresses, "127.0.0.1", cluster.getDirectory(nodeId), 20, null);
-        var state = new VoterState(nodeId, TERM, TERM, 0, true, config.getVoters(), List.of(), null);
+        var state = new VoterState(nodeId, TERM, TERM, 0, true, config.getVoters(), List.of(), null, 0);
         var voter = new VoterNetwork(config, cluster.fatalErrors::add);
         voter.serveCalls(Runnable::run, (_, _) -> state);
         return voter;

@@ -90,15 +90,15 @@ class VoterRecoveryTest {
     @Test
     void declarationTakesEffectOnlyOnceTheMostRecentLogIsAccepted() {
         recovery.recordState(createState(1, 1, 1, 9, false, THREE));
-        recovery.recordState(new VoterState(2, 1, 1, 10, false, THREE, List.of(), null));
+        recovery.recordState(new VoterState(2, 1, 1, 10, false, THREE, List.of(), null, 0));
         assertThat(recovery.declareLost(3)).isEmpty();
         assertThat(recovery.getAwaitedCondition()).contains("has not received the declaration");
 
-        recovery.recordState(new VoterState(2, 1, 1, 10, false, THREE, List.of(), new LogVerdict(false, "unheard")));
+        recovery.recordState(new VoterState(2, 1, 1, 10, false, THREE, List.of(), new LogVerdict(false, "unheard"), 0));
         assertThat(recovery.declareLost(3)).isEmpty();
         assertThat(recovery.getAwaitedCondition()).isEqualTo("unheard");
 
-        recovery.recordState(new VoterState(2, 1, 1, 10, false, THREE, List.of(), new LogVerdict(true, "old copy")));
+        recovery.recordState(new VoterState(2, 1, 1, 10, false, THREE, List.of(), new LogVerdict(true, "old copy"), 0));
         assertThat(recovery.declareLost(3)).isEqualTo("old copy");
         assertThat(recovery.maySupport(2, TermIndex.valueOf(1, 10), true)).isFalse();
 
@@ -108,7 +108,7 @@ class VoterRecoveryTest {
 
     @Test
     void laggingLogDoesNotRefuseADeclarationAndTermsOfTheLostVoterAreSkipped() {
-        recovery.recordState(new VoterState(1, 1, 1, 9, false, THREE, List.of(), new LogVerdict(true, "old copy")));
+        recovery.recordState(new VoterState(1, 1, 1, 9, false, THREE, List.of(), new LogVerdict(true, "old copy"), 0));
         recovery.recordState(createState(2, 1, 1, 10, false, THREE));
 
         assertThat(recovery.declareLost(3)).isEmpty();
@@ -116,6 +116,21 @@ class VoterRecoveryTest {
         assertThat(recovery.maySupport(1000, TermIndex.valueOf(1, 10), false)).isFalse();
         assertThat(recovery.maySupport(recovery.getSkippedTerm() + 1, TermIndex.valueOf(1, 10), false))
                 .isTrue();
+    }
+
+    @Test
+    void laterDeclarationFromTheSameLogsSkipsTheTermsOfTheEarlierOne() {
+        long startMillis = 1_800_000_000_000L;
+        long firstTerm = declareThirdVoterLost(1, startMillis, startMillis + 5);
+
+        assertThat(declareThirdVoterLost(2, startMillis, startMillis + 5)).isEqualTo(firstTerm);
+        assertThat(declareThirdVoterLost(1, startMillis, startMillis + 1000)).isGreaterThan(firstTerm + 1_000_000);
+        assertThat(declareThirdVoterLost(1, startMillis, Long.MAX_VALUE)).isBetween(firstTerm, Long.MAX_VALUE / 2);
+    }
+
+    @Test
+    void declarationWithAVoterOfLevel4SkipsTheSameTermsAsThatVoter() {
+        assertThat(declareThirdVoterLost(1, 1_800_000_000_000L, 0)).isEqualTo(VoterRecovery.SKIPPED_TERM_COUNT);
     }
 
     @Test
@@ -222,8 +237,8 @@ class VoterRecoveryTest {
     @Test
     void jointConfigurationNeedsAnswersFromBothSets() {
         recovery.recordState(createState(1, 1, 1, 5, false, THREE));
-        recovery.recordState(new VoterState(2, 1, 1, 9, true, createVoters(1, 2, 4), THREE, null));
-        recovery.recordState(new VoterState(4, 1, 1, 9, true, createVoters(1, 2, 4), THREE, null));
+        recovery.recordState(new VoterState(2, 1, 1, 9, true, createVoters(1, 2, 4), THREE, null, 0));
+        recovery.recordState(new VoterState(4, 1, 1, 9, true, createVoters(1, 2, 4), THREE, null, 0));
         assertThat(recovery.getAwaitedCondition()).contains("until voters [3] answer");
 
         recovery.recordState(createState(3, 1, 1, 5, true, THREE));
@@ -262,6 +277,15 @@ class VoterRecoveryTest {
         assertThat(moved.getAwaitedCondition()).contains("raft1:1", "change-voters");
     }
 
+    /** Returns the skipped term. */
+    private static long declareThirdVoterLost(int nodeId, long firstStartMillis, long secondStartMillis) {
+        var voter = new VoterRecovery(nodeId, THREE);
+        voter.recordState(new VoterState(1, 1, 1, 9, false, THREE, List.of(), LogVerdict.CURRENT, firstStartMillis));
+        voter.recordState(new VoterState(2, 1, 1, 9, false, THREE, List.of(), LogVerdict.CURRENT, secondStartMillis));
+        assertThat(voter.declareLost(3)).isEmpty();
+        return voter.getSkippedTerm();
+    }
+
     private static List<RaftVoter> createVoters(int... nodeIds) {
         return IntStream.of(nodeIds)
                 .mapToObj(nodeId -> new RaftVoter(nodeId, new Address("raft" + nodeId, 1)))
@@ -271,6 +295,6 @@ class VoterRecoveryTest {
     private static VoterState createState(
             int nodeId, long term, long lastEntryTerm, long lastEntryIndex, boolean recovered, List<RaftVoter> voters) {
         return new VoterState(
-                nodeId, term, lastEntryTerm, lastEntryIndex, recovered, voters, List.of(), LogVerdict.CURRENT);
+                nodeId, term, lastEntryTerm, lastEntryIndex, recovered, voters, List.of(), LogVerdict.CURRENT, 0);
     }
 }

@@ -433,6 +433,7 @@ public sealed interface ControllerMessage extends Message {
      * @param voters the latest configuration in its log, committed or not; its settings while the log is empty
      * @param previousVoters not empty while that configuration is a joint one, which also needs a majority of these
      * @param verdict null unless the log has been checked for a declaration of loss, and has not changed since
+     * @param startTimeMillis the wall time at the start of its process, or 0 before feature level 5
      */
     @TypeId(152)
     record VoterState(
@@ -443,7 +444,8 @@ public sealed interface ControllerMessage extends Message {
             boolean recovered,
             List<RaftVoter> voters,
             List<RaftVoter> previousVoters,
-            @Nullable LogVerdict verdict)
+            @Nullable LogVerdict verdict,
+            @Since(value = 5, ignorable = true) long startTimeMillis)
             implements ControllerMessage {}
 
     /**
