@@ -30,6 +30,7 @@ import io.tierstream.store.HistoryService;
 import io.tierstream.store.SegmentStore;
 import io.tierstream.store.restore.BucketGuard;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -275,9 +276,10 @@ public final class NodeAssembly {
                     this::dropStoreRole);
             listener.onBucketOpened(bucket::openBucket);
             store = createStore(bucket);
+            BooleanSupplier hasOwnerRecord = bucket::hasOwnerRecord;
             history = new LoopConfined<>(
                     createLoop(HISTORY_LOOP_NAME),
-                    loop -> new HistoryService(loop, resources.registry(), objectStore, spec.history()));
+                    loop -> new HistoryService(loop, resources.registry(), objectStore, hasOwnerRecord, spec.history()));
         }
     }
 

@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Serves tiered slices from object storage, verified and still compressed. It has its own loop, memory, bandwidth and request rate,
@@ -48,6 +49,7 @@ public final class HistoryService implements ConnectionHandler {
 
     private final EventLoop loop;
     private final SliceCache cache;
+    private final BooleanSupplier hasOwnerRecord;
     private final DamagedChunkMonitor damagedChunkMonitor;
 
     private final long maxTransferBytes;
@@ -82,7 +84,9 @@ public final class HistoryService implements ConnectionHandler {
         }
     }
 
-    public HistoryService(EventLoop loop, ServiceRegistry registry, ObjectStore objectStore, HistoryConfig config) {
+    /** {@code hasOwnerRecord} tells whether the node's bucket has an owner record, without which a missing object proves nothing. */
+    public HistoryService(EventLoop loop, ServiceRegistry registry, ObjectStore objectStore, BooleanSupplier hasOwnerRecord, HistoryConfig config) {
+        this.hasOwnerRecord = hasOwnerRecord;
         this.loop = loop;
         this.cache = new SliceCache(loop, objectStore, config);
         this.damagedChunkMonitor = new DamagedChunkMonitor(loop);
@@ -202,7 +206,14 @@ public final class HistoryService implements ConnectionHandler {
                 + TimeUnit.SECONDS.toNanos(slice.byteLength()) / bytesPerSecond;
         fetchingBytes += slice.byteLength();
         client.fetchingBytes += slice.byteLength();
-        cache.readSlice(slice, result -> {
+        cache.readSlice(slice, readResult -> {
+            Message result = readResult instanceof Failure failure
+                            && failure.code() == ErrorCode.OBJECT_NOT_FOUND
+                            && !hasOwnerRecord.getAsBoolean()
+                    ? new Failure(
+                            ErrorCode.UNAVAILABLE,
+                            "the node's bucket has neither key='%s' nor an owner record".formatted(slice.objectKey()))
+                    : readResult;
             fetchingBytes -= slice.byteLength();
             client.fetchingBytes -= slice.byteLength();
             damagedChunkMonitor.recordResult(slice, result);

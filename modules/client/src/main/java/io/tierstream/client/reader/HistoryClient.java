@@ -18,9 +18,11 @@ import io.tierstream.protocol.rpc.RequestChannel;
 import io.tierstream.protocol.rpc.RequestChannel.SentRequest;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -136,7 +138,7 @@ final class HistoryClient implements ViewTracker.Listener {
      * Prefers nodes that are not avoided after a failure, and among those the ones with few requested bytes. The slice's
      * location decides between equal nodes, so that all its readers use one cache, and its neighbors share its object store request.
      */
-    private @Nullable Source selectSource(Slice slice) {
+    private @Nullable Source selectSource(Slice slice, Set<Address> excludedAddresses) {
         long nowNanos = loop.getNanos();
         int rotation = slice.objectKey().hashCode() + (int) (slice.byteOffset() / AFFINITY_BYTES);
         Source best = null;
@@ -144,7 +146,9 @@ final class HistoryClient implements ViewTracker.Listener {
             Source source = sources.computeIfAbsent(
                     addresses.get(Math.floorMod((long) index - rotation, addresses.size())),
                     key -> new Source(new RequestChannel(loop, key, Service.HISTORY), nowNanos));
-            best = best == null || source.isPreferredTo(best, nowNanos) ? source : best;
+            if (!excludedAddresses.contains(source.channel.getAddress())) {
+                best = best == null || source.isPreferredTo(best, nowNanos) ? source : best;
+            }
         }
         return best;
     }
@@ -225,6 +229,10 @@ final class HistoryClient implements ViewTracker.Listener {
         private final Slice slice;
         private final Consumer<Message> callback;
         private final Backoff backoff = new Backoff(loop, INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
+
+        /** The nodes that lack the object. It counts as missing once they are a majority, since a node can have a wrong bucket. */
+        private final Set<Address> lackingAddresses = new HashSet<>();
+
         private int permanentFailureCount;
         private long startNanos;
 
@@ -237,7 +245,10 @@ final class HistoryClient implements ViewTracker.Listener {
             if (closed) {
                 return;
             }
-            Source source = selectSource(slice);
+            if (lackingAddresses.containsAll(addresses)) {
+                lackingAddresses.clear(); // The other nodes have left the view.
+            }
+            Source source = selectSource(slice, lackingAddresses);
             if (source == null) {
                 backoff.scheduleRetry(this::sendAttempt);
             } else {
@@ -265,7 +276,13 @@ final class HistoryClient implements ViewTracker.Listener {
             source.silenceStartNanos = loop.getNanos();
             if (result instanceof SliceData) {
                 source.meter.recordSlice(slice.byteLength(), loop.getNanos());
-            } else if (result instanceof Failure failure && failure.code() != ErrorCode.OBJECT_NOT_FOUND) {
+            } else if (result instanceof Failure failure && failure.code() == ErrorCode.OBJECT_NOT_FOUND) {
+                lackingAddresses.add(source.channel.getAddress());
+                if (lackingAddresses.size() <= addresses.size() / 2) {
+                    sendAttempt();
+                    return;
+                }
+            } else if (result instanceof Failure failure) {
                 source.meter.recordFailure();
                 source.avoidanceEndNanos = loop.getNanos()
                         + (failure.code() == ErrorCode.TIMEOUT

@@ -182,6 +182,11 @@ public final class BucketGuard implements BucketAccess {
         return firstCheckPending && startingUp && !fenceRegistry.isOpen();
     }
 
+    /** Returns whether the last reading has found an owner record. Without one, the bucket may be an empty substitute. */
+    public boolean hasOwnerRecord() {
+        return !getKnownOwner().equals(BucketOwner.NONE);
+    }
+
     /** Call it on the loop. */
     public void stop() {
         stopped = true;
