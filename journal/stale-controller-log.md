@@ -67,7 +67,7 @@ The manual promises that two replicas acknowledge an append without the bucket, 
 | The bucket has nothing later than t | Nothing else is outside the copies. |
 | The object store answers no node | H1 must answer after a finite time, and the outage can be longer. |
 
-So every system answers in H2 as in H1, without e. The proof needs some finite wait for the object store, and fixes no length. The product's is 10 s at most, and ends at the first failed check.
+So every system answers in H2 as in H1, without e. The proof needs some finite wait for the object store, and fixes no length. The product's is 10 s, [also if the first checks fail](bugs/first-failed-check-hides-rollback.md).
 
 **Refuted:** a third condition, that only a container which does not recover has later objects. Its histories are equal too, but nothing promises an answer in H1.
 After a restart of a majority, the guarantees let reads and appends wait for an absent node, and the brief lets them be delayed. While the bucket answers, a system can therefore wait

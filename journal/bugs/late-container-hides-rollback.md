@@ -10,7 +10,7 @@ One journal was unreachable for 40 s, and the stream list lacked a created and f
 **Fix.** Both timeouts are deleted. The leader announces one decision, the phase `COMPARED`: every container has compared its log, or the comparisons of every owner fail or hang.
 A node that alone cannot reach the bucket loses its containers by probation, and their next owners compare them. An incomplete, corrupt or foreign bucket counts as compared, since it shows no later history.
 
-**Cost.** After a start of all stores, one container that cannot recover stops all streams; it already stopped all tiering. So does an owner that cannot reach the bucket while another can,
-if it cannot be put on probation. Status names the containers.
+**Cost.** After a start of all stores, one container that cannot recover stops all streams; it already stopped all tiering. An owner that cannot reach the bucket
+[no longer does](restart-with-partial-bucket-access-stops-streams.md). Status names the containers.
 
 **Tests.** `RollbackEvidenceTest`, `UnprovenCatalogTest` and `FenceRelayTest`.

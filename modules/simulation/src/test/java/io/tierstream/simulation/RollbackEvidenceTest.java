@@ -43,6 +43,35 @@ class RollbackEvidenceTest {
         assertListIsCurrentOrRefused(scenario.getAdmin().listStreams());
     }
 
+    @Test
+    void oldCopiesListNoStreamsIfTheFirstChecksOfTheBucketFail() {
+        rollBackAllDirectories();
+        scenario.setObjectStoreOutage(true);
+        scenario.startCluster(cluster);
+        CompletableFuture<List<StreamInfo>> result = scenario.getAdmin().listStreams();
+        scenario.world.runFor(Duration.ofSeconds(8));
+        scenario.setObjectStoreOutage(false);
+
+        assertListIsCurrentOrRefused(result);
+    }
+
+    @Test
+    void oldCopiesListNoStreamsIfOnlyAnotherNodeThanThatOwnerReachesTheBucket() {
+        Address owner = rollBackAllDirectories();
+        cluster.getAddresses().forEach(address -> cluster.getObjectStore().blockClient(address, Duration.ofMillis(10)));
+        cluster.getObjectStore()
+                .unblockClient(cluster.getAddresses().stream()
+                        .filter(address -> !address.equals(owner))
+                        .findFirst()
+                        .orElseThrow());
+        scenario.startCluster(cluster);
+
+        assertListIsCurrentOrRefused(scenario.getAdmin().listStreams());
+        assertThat(scenario.awaitResult(scenario.getAdmin().getClusterStatus()).problems())
+                .asString()
+                .containsIgnoringCase("bucket_diverged");
+    }
+
     /** An open reader or writer needs no answer of the controller. */
     @Test
     void noContainerOfOldCopiesAnswersWhileTheOnlyChangedOneRecovers() {

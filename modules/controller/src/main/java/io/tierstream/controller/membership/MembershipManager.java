@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.random.RandomGenerator;
@@ -40,6 +41,7 @@ public final class MembershipManager {
     private final long startNanos;
     private final Map<Integer, Long> lastChangeNanosByNode = new HashMap<>();
     private final DrainScheduler drainScheduler = new DrainScheduler();
+    private final BucketlessStores bucketlessStores = new BucketlessStores();
     private boolean updating;
     private boolean closed;
 
@@ -80,7 +82,8 @@ public final class MembershipManager {
             lastChangeNanosByNode.put(member.node().nodeId(), detector.getClockNanos());
         }
 
-        var planner = new ContainerPlanner(members.values(), view.containers(), health::isOnProbation);
+        Set<Integer> excludedIds = bucketlessStores.findExcludedIds(view, liveSessions, health::isOnProbation, detector.getClockNanos());
+        var planner = new ContainerPlanner(members.values(), view.containers(), nodeId -> health.isOnProbation(nodeId) || excludedIds.contains(nodeId));
         List<Assignment> assignments = planner.planRequiredAssignments(
                 new UnreachableContainers(cluster, detector)::contains, containerLoads, health::getWeight);
         boolean drainInSteps = drainScheduler.isDrainInSteps(view, changedMembers, detector.getClockNanos());
@@ -152,6 +155,7 @@ public final class MembershipManager {
         return session != null
                 && !session.heartbeat.warmingUp()
                 && !health.hasSymptom(node.nodeId())
+                && !BucketlessStores.isBucketRefused(session)
                 && upNanos >= config.rebalanceDelay().toNanos();
     }
 

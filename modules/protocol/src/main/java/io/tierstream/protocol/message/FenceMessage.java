@@ -16,8 +16,8 @@ public sealed interface FenceMessage extends Message {
         @TypeId(0)
         UNCHECKED,
         /**
-         * The bucket has shown no later history than the log. A cluster serves from this phase on, and also enters it if no store
-         * reaches the bucket.
+         * The bucket has shown no later history than the log. A cluster serves from this phase on, and also enters it if the
+         * comparisons that remain have timed out.
          */
         @TypeId(3)
         COMPARED,
@@ -60,7 +60,7 @@ public sealed interface FenceMessage extends Message {
      * The part of a store's heartbeat.
      *
      * @param clusterPhase what the process has learned of the cluster
-     * @param bucketUnreachable whether all comparisons of the process fail or hang
+     * @param bucketUnreachable whether all comparisons of the process have timed out
      * @param memberDigest see {@link #computeMemberDigest}
      * @param containers empty once the cluster has reached {@link Phase#EXTENDED}
      * @param witnesses see {@link Witness#selectNewest}

@@ -33,7 +33,7 @@ final class ContainerFence implements UploadFence {
     private static final int REPORTED_TIMEOUT_COUNT = 3;
 
     private static final long MAX_EXTRA_BUCKET_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
-    /** A first check that takes longer counts as unanswered until it ends. */
+    /** A check counts as unanswered once its attempts have failed or hung for this long, and until one has a result. */
     private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final long SPREAD_NANOS_PER_WITNESS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -55,6 +55,11 @@ final class ContainerFence implements UploadFence {
     private final boolean logInherited;
 
     private Phase phase = Phase.UNCHECKED;
+
+    /** Runs from the first attempt after the last result of a check. */
+    private @Nullable Timer answerTimer;
+
+    private boolean answerTimedOut;
     private int barrierTimeoutCount;
     private boolean barrierTimedOut;
     private boolean open;
@@ -172,6 +177,7 @@ final class ContainerFence implements UploadFence {
     }
 
     void close() {
+        cancelAnswerTimer();
         registry.removeContainer(context.keys());
         openingMonitor.clearProblems();
         barrierReporter.clearProblem();
@@ -195,19 +201,23 @@ final class ContainerFence implements UploadFence {
 
     private CompletableFuture<Void> takeOverChain() {
         BucketFence first = buckets.getFirst();
-        Timer answerTimer = context.getLoop().schedule(ANSWER_TIMEOUT_NANOS, () -> setPhase(phase, false));
+        if (answerTimer == null) {
+            setPhase(phase);
+            answerTimer = context.getLoop().schedule(ANSWER_TIMEOUT_NANOS, () -> {
+                answerTimedOut = true;
+                setPhase(phase);
+            });
+        }
         return claimer.claimIfPending()
                 .thenCompose(_ -> verifier.verifyManifests())
                 .thenCompose(_ -> first.verifyRecords())
                 .thenCompose(lastSequence -> verifyExtraBuckets().thenApply(_ -> lastSequence))
                 .thenCompose(lastSequence -> {
                     // The chunks show no rollback, so serving does not wait for them.
-                    answerTimer.cancel();
-                    setPhase(phase == Phase.UNCHECKED ? Phase.COMPARED : phase, true);
+                    recordAnswer(phase == Phase.UNCHECKED ? Phase.COMPARED : phase);
                     return first.requireNewestChunks().thenApply(_ -> lastSequence);
                 })
                 .whenComplete((_, failure) -> {
-                    answerTimer.cancel();
                     if (failure == null) {
                         // In the first bucket, the barrier already awaits each container's check of its head.
                         buckets.stream()
@@ -221,7 +231,7 @@ final class ContainerFence implements UploadFence {
                 .thenCompose(_ -> verifier.verifyManifests())
                 .thenAccept(keys -> {
                     manifests.addInheritedKeys(keys);
-                    setPhase(Phase.EXTENDED, true);
+                    recordAnswer(Phase.EXTENDED);
                 });
     }
 
@@ -249,21 +259,34 @@ final class ContainerFence implements UploadFence {
     /** A bucket that is incomplete, corrupt or another cluster's stops tiering, but is no evidence of a rollback. */
     private void recordCheck(@Nullable Throwable failure) {
         if (failure == null) {
-            setPhase(Phase.CHECKED, true);
+            recordAnswer(Phase.CHECKED);
         } else if (verifier.isDiverged()) {
-            setPhase(Phase.UNCHECKED, true);
+            recordAnswer(Phase.UNCHECKED);
         } else if (FenceMonitor.isMissingObject(failure)
                 || Completions.hasCode(failure, ErrorCode.FOREIGN_BUCKET)
                 || Completions.hasCode(failure, ErrorCode.DATA_CORRUPT)) {
-            setPhase(Phase.COMPARED, true);
+            recordAnswer(Phase.COMPARED);
         } else {
-            setPhase(phase == Phase.UNCHECKED ? Phase.UNCHECKED : Phase.COMPARED, false);
+            setPhase(phase == Phase.UNCHECKED ? Phase.UNCHECKED : Phase.COMPARED);
         }
     }
 
-    private void setPhase(Phase newPhase, boolean answered) {
+    private void recordAnswer(Phase newPhase) {
+        cancelAnswerTimer();
+        setPhase(newPhase);
+    }
+
+    private void cancelAnswerTimer() {
+        if (answerTimer != null) {
+            answerTimer.cancel();
+            answerTimer = null;
+        }
+        answerTimedOut = false;
+    }
+
+    private void setPhase(Phase newPhase) {
         phase = newPhase;
-        registry.setPhase(context.keys(), newPhase, answered);
+        registry.setPhase(context.keys(), newPhase, !answerTimedOut);
     }
 
     /**

@@ -1,0 +1,82 @@
+package io.tierstream.controller.membership;
+
+import io.tierstream.protocol.message.FenceMessage.FenceReport;
+import io.tierstream.protocol.message.FenceMessage.Phase;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.NodeInfo.Role;
+import io.tierstream.protocol.model.ProblemCode;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the stores that must own no containers, because they cannot use the bucket while another store can. Unlike probation, it
+ * also applies to a majority of them. Confined to its event loop.
+ */
+final class BucketlessStores {
+    /** The stores notice a change of their common bucket within half of this time. */
+    private static final long REFUSAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private Set<Integer> refusedIds = Set.of();
+    private long refusalChangeNanos;
+
+    static boolean isBucketRefused(NodeSession session) {
+        return session.heartbeat.problems().stream().anyMatch(problem -> problem.code() == ProblemCode.BUCKET_REFUSED);
+    }
+
+    /** Returns no id unless a store that is up and not on probation remains. */
+    Set<Integer> findExcludedIds(
+            ClusterView view, Map<Integer, NodeSession> liveSessions, IntPredicate isOnProbation, long nowNanos) {
+        Map<Integer, NodeSession> stores = new TreeMap<>(liveSessions);
+        stores.values().removeIf(session -> !session.getNode().roles().contains(Role.STORE));
+        Set<Integer> currentRefusedIds = selectIds(stores, BucketlessStores::isBucketRefused);
+        if (!currentRefusedIds.equals(refusedIds)) {
+            refusedIds = currentRefusedIds;
+            refusalChangeNanos = nowNanos;
+        }
+        Set<Integer> excludedIds = new TreeSet<>(nowNanos - refusalChangeNanos >= REFUSAL_DELAY_NANOS ? refusedIds : Set.of());
+        if (isOpeningBlocked(view, stores.values())) {
+            // A store without containers has not shown that its checks pass.
+            excludedIds.addAll(selectIds(stores, session -> !hasAnsweredCheck(session.heartbeat.fence())));
+        }
+        boolean ownerRemains = stores.keySet().stream().anyMatch(nodeId -> {
+            Member member = view.findMember(nodeId);
+            return member != null
+                    && member.state() == NodeState.UP
+                    && !excludedIds.contains(nodeId)
+                    && !isOnProbation.test(nodeId);
+        });
+        return ownerRemains ? excludedIds : Set.of();
+    }
+
+    /** After a start of all stores, every container awaits the checks of all others. */
+    private static boolean isOpeningBlocked(ClusterView view, Collection<NodeSession> stores) {
+        return stores.stream().noneMatch(session -> session.heartbeat.fence().clusterPhase() == Phase.EXTENDED)
+                && stores.stream()
+                        .filter(session -> session.heartbeat.fence().bucketUnreachable())
+                        .filter(session -> session.heartbeat.fence().containers().stream()
+                                .noneMatch(container -> container.phase().compareTo(Phase.CHECKED) >= 0))
+                        .anyMatch(session -> view.containers().stream()
+                                .anyMatch(owner -> owner.nodeId() == session.getNode().nodeId()));
+    }
+
+    private static boolean hasAnsweredCheck(FenceReport report) {
+        return !report.bucketUnreachable()
+                && report.containers().stream().anyMatch(container -> container.phase() != Phase.UNCHECKED);
+    }
+
+    private static Set<Integer> selectIds(Map<Integer, NodeSession> sessions, Predicate<NodeSession> condition) {
+        return sessions.entrySet().stream()
+                .filter(entry -> condition.test(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+}
