@@ -47,6 +47,9 @@ final class ClientLoop {
         this.cluster = new ClusterClient(loop, endpoints, options.requestTimeout());
         this.layouts = new LayoutCache(cluster);
         this.writerFactory = new WriterFactory(cluster, options.maxBatchDelay(), dictionaries);
+        if (options.credentials() != null) {
+ writerFactory.enableWriterIdChecks();
+}
         this.drainScheduler = new DrainScheduler(loop);
         cluster.getViewTracker().getReplacement().thenAccept(this::abort);
     }

@@ -64,6 +64,9 @@ final class TokenClients {
         this.cluster = new ClusterClient(session.wrapLoop(connections), List.of(nodeAddress), TIMEOUT);
         this.layouts = new LayoutCache(cluster);
         this.writerFactory = new WriterFactory(cluster, MAX_BATCH_DELAY);
+        if (session.hasToken()) {
+ writerFactory.enableWriterIdChecks();
+}
     }
 
     IdleConnectionLimiter.Scope getConnections() {

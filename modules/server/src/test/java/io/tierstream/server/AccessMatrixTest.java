@@ -92,6 +92,7 @@ class AccessMatrixTest {
             "CompressedAppend",
             "AppendToPartitions",
             "GetSuccessors",
+            "CheckWriterId",
             "FindFingerprints",
             "ListFingerprints");
     private static final Set<String> STREAM_READER = Set.of(

@@ -9,9 +9,11 @@ import io.tierstream.client.Admin;
 import io.tierstream.client.EventWriter;
 import io.tierstream.client.GroupOptions;
 import io.tierstream.client.GroupReader;
+import io.tierstream.client.GroupStart;
 import io.tierstream.client.TierstreamClient;
 import io.tierstream.client.WriterOptions;
 import io.tierstream.protocol.message.GroupMessage.GroupSummary;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Permission;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.StreamConfig;
@@ -66,6 +68,9 @@ class EnablingSecurityTest {
                 client.getAdmin().createStream(stream);
                 appendEvents(client, stream, "import", 3);
             }
+            client.getAdmin().createStream("split", StreamConfig.DEFAULT, List.of(Bytes.ofUtf8("1"), Bytes.ofUtf8("2")));
+            appendEvents(client, "split", "import", 1);
+            client.getAdmin().resetGroup("split", "earlier", GroupStart.Boundary.START);
             assertThat(countGroupEvents(client, "group")).isEqualTo(3);
             appendEvents(client, "read", "import", 5);
             client.getAdmin().createStream(PARTITION.topic(), StreamConfig.DEFAULT.withPartitions(1), List.of());
@@ -100,6 +105,34 @@ class EnablingSecurityTest {
         assertThatThrownBy(() -> appendEvents(shared, "written", "other/alice", 2))
                 .hasMessageContaining(REFUSAL);
         assertThat(admin.describeStream("written").eventCount()).isEqualTo(5);
+    }
+
+    /** The id has reached only the segment of the key 0. */
+    @Test
+    void refusedWriterIdStoresNoEventInTheSegmentsThatItHadNotReached() {
+        TierstreamClient own = secured.connectClient(ownToken);
+
+        assertThatThrownBy(() -> {
+                    try (EventWriter writer = own.createWriter("split", WriterOptions.DEFAULT.withCallerSequences("import"))) {
+                        var _ = writer.appendWithSequence(1, "1".getBytes(UTF_8), "1".getBytes(UTF_8));
+                        writer.flush();
+                    }
+                })
+                .hasMessageContaining(REFUSAL);
+
+        assertThat(admin.describeStream("split").eventCount()).isEqualTo(1);
+        appendEvents(secured.connectClient(sharedToken), "split", "import", 3);
+        appendEvents(own, "split", "other", 3);
+        assertThat(admin.describeStream("split").eventCount()).isEqualTo(6);
+    }
+
+    @Test
+    void resetCreatesNoGroupUnderAnEarlierName() {
+        Admin own = secured.connectClient(ownToken).getAdmin();
+
+        assertThatThrownBy(() -> own.resetGroup("split", "earlier", GroupStart.Boundary.START)).hasMessageContaining(REFUSAL);
+
+        assertThat(admin.listGroups("split")).map(GroupSummary::name).containsExactly(":shared/earlier");
     }
 
     @Test

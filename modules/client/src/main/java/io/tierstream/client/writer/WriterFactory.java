@@ -27,6 +27,7 @@ public final class WriterFactory {
     private final SlabPool slabPool = new SlabPool();
     private final RecentDictionaries recentDictionaries;
     private @Nullable CachedLayout lastLayout;
+    private @Nullable WriterIdChecker idChecker;
 
     /** Lets many writers of one stream share one map until they learn of successors. */
     private record CachedLayout(long streamId, long epoch, SegmentMap segments) {}
@@ -44,6 +45,11 @@ public final class WriterFactory {
         this.layoutRequests = new LayoutRequests(cluster);
         this.timer = new RequestTimer(cluster.getLoop());
         this.sharedChannels = new ChannelPool(cluster, maxBatchDelayNanos, timer, recentDictionaries);
+    }
+
+    /** For a client with credentials, whose writer ids belong to its principal. */
+    public void enableWriterIdChecks() {
+        idChecker = new WriterIdChecker(cluster);
     }
 
     public void setAppendObserver(AppendObserver observer) {
@@ -81,8 +87,15 @@ public final class WriterFactory {
     public CompletableFuture<StreamWriter> openWriter(String streamName, WriterOptions options, int windowSeconds) {
         return layoutRequests
                 .fetchCurrentLayout(streamName)
-                .thenCompose(layout -> createSession(options, windowSeconds)
+                .thenCompose(layout -> checkWriterId(layout, options).thenCompose(ignored -> createSession(options, windowSeconds))
                         .thenApply(session -> createWriter(layout, session, options)));
+    }
+
+    private CompletableFuture<Void> checkWriterId(Layout layout, WriterOptions options) {
+        String writerId = options.writerId();
+        return idChecker != null && writerId != null && options.callerSequences()
+                ? idChecker.checkWriterId(layout, writerId)
+                : CompletableFuture.completedFuture(null);
     }
 
     private static int computeWindowSeconds(WriterOptions options) {

@@ -190,6 +190,10 @@ public final class AccessRules {
             access.checkStreamId(APPEND, message.streamId());
             return message.withWriterId(access.qualifyWriterId(message.writerId()));
         });
+        rewrite(SegmentMessage.CheckWriterId.class, (message, access) -> {
+            access.checkStreamId(APPEND, message.streamId());
+            return new SegmentMessage.CheckWriterId(message.streamId(), access.qualifyWriterId(message.writerId()));
+        });
         allow(AppendMessage.ReportAppendTimes.class, (message, access) -> access.checkAnyStream(APPEND));
         allow(AppendMessage.GetStamp.class, (message, access) -> access.checkAnyStream(APPEND));
         allow(AppendMessage.CloseWriter.class, (message, access) -> access.checkAnyStream(APPEND));

@@ -28,6 +28,11 @@ public final class EdgeSession {
         return info.tokenId();
     }
 
+    /** Returns false while security is disabled. */
+    public boolean hasToken() {
+        return accessControl != null;
+    }
+
     /** Returns the principal and its rights, for what a listener serves from its own state, such as metrics. */
     public TokenInfo getTokenInfo() {
         return info;

@@ -10,6 +10,7 @@ import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TopicCounts;
 import io.tierstream.protocol.model.WriterEntry;
+import io.tierstream.protocol.schema.Since;
 import io.tierstream.protocol.schema.TypeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -291,6 +292,14 @@ public sealed interface SegmentMessage extends Message {
      */
     @TypeId(660)
     record CheckSlice(Slice slice) implements SegmentMessage {}
+
+    /**
+     * Fails with {@code PERMISSION_DENIED} if a segment of the stream in this container would refuse the sender's writer id, as one from
+     * before security was enabled. Otherwise the result is {@code Success}.
+     */
+    @TypeId(1470)
+    @Since(5)
+    record CheckWriterId(long streamId, String writerId) implements SegmentMessage {}
 
     /** A position in the order of segment ids and then offsets. */
     record ChunkCursor(long segmentId, long offset) {

@@ -14,7 +14,6 @@ import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Limits;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.WriterSession;
-import io.tierstream.protocolserver.security.SharedNames;
 import io.tierstream.store.log.AcceptedEvents;
 import io.tierstream.store.log.LoggedDictionary;
 import io.tierstream.store.state.ContainerState;
@@ -23,7 +22,6 @@ import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.SegmentWriter;
 import io.tierstream.store.state.SegmentWriter.StoredBy;
 import io.tierstream.store.state.SegmentWriter.Verification;
-import io.tierstream.store.state.WriterKey;
 import io.tierstream.store.throttle.AppendThrottle;
 import java.util.ArrayList;
 import java.util.List;
@@ -230,13 +228,8 @@ final class NativeRequest {
 
     /** Only caller sequences are compared between sessions, so only they need the state of the same id without an owner. */
     private @Nullable Failure checkSharedWriterId(Segment segment, WriterSession session) {
-        String sharedId = session.callerSequences()
-                ? SharedNames.findSharedWriterId(
-                        session.writerId(), connection.getConnection().getPrincipal())
-                : null;
-        return sharedId != null && segment.findWriter(new WriterKey(session.withWriterId(sharedId))) != null
-                ? Failure.of(SharedNames.createRefusal("writerId", sharedId))
-                : null;
+        return session.callerSequences()
+ ? SharedWriterIds.findRefusal(segment, session.writerId(), connection.getConnection().getPrincipal()) : null;
     }
 
     private @Nullable Failure checkSequences(WriterHandle handle, Segment segment, SegmentWriter writer) {

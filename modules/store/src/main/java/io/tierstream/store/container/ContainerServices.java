@@ -45,6 +45,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Connection;
 import io.tierstream.protocolserver.security.AuditLog;
 import io.tierstream.store.append.AppendService;
+import io.tierstream.store.append.SharedWriterIds;
 import io.tierstream.store.append.CommitProbe;
 import io.tierstream.store.append.LoadMeter;
 import io.tierstream.store.append.PartitionAppender;
@@ -264,6 +265,8 @@ final class ContainerServices {
                     sliceChecker.checkSlice(check.slice()),
                     _ -> sender.accept(new Success()),
                     errorSender);
+        } else if (request.body() instanceof SegmentMessage.CheckWriterId check) {
+            sender.accept(SharedWriterIds.checkStream(context.state(), check, connection.getPrincipal()));
         } else if (request.body() instanceof GetContainerMetrics(int maxGroupCount)) {
             createSender(connection, request)
                     .accept(MetricsQuery.collectMetrics(context, containerId, appendService.isPacing(), maxGroupCount));

@@ -212,11 +212,6 @@ public final class GroupService {
 
     private void createGroup(CreateGroup request) {
         if (catalog.findGroup(request.group()) == null) {
-            String sharedName = SharedNames.findSharedGroupName(request.group().name());
-            if (sharedName != null
-                    && catalog.findGroup(new GroupKey(request.group().streamId(), sharedName)) != null) {
-                throw SharedNames.createRefusal("group", sharedName);
-            }
             startGroup(
                     request.group(),
                     new GroupStarted(false, request.positions(), request.startTime(), request.filter(), null));
@@ -246,6 +241,12 @@ public final class GroupService {
 
     private void startGroup(GroupKey key, GroupStarted record) {
         GroupValidation.checkGroupName(key.name());
+        String sharedName = SharedNames.findSharedGroupName(key.name());
+        if (sharedName != null
+                && catalog.findGroup(key) == null
+                && catalog.findGroup(new GroupKey(key.streamId(), sharedName)) != null) {
+            throw SharedNames.createRefusal("group", sharedName);
+        }
         GroupValidation.checkPositions(record.positions());
         if (record.filter() != null) {
             GroupValidation.checkFilterLength(record.filter());

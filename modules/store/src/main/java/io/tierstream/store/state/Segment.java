@@ -427,7 +427,7 @@ public final class Segment {
         return status == Status.SEALED && getRuns().isEmpty() && !handoffRetained;
     }
 
-    private boolean hasWriter(String writerId) {
+    public boolean hasWriter(String writerId) {
         return findWriter(new WriterKey(new WriterSession(writerId, 0, false))) != null;
     }
 

@@ -1,0 +1,53 @@
+package io.tierstream.client.writer;
+
+import io.tierstream.client.cluster.ClusterClient;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.message.Message.Success;
+import io.tierstream.protocol.message.SegmentMessage.CheckWriterId;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.runtime.Completions;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Asks all containers of a stream whether a principal may use a writer id, before any of them gets a batch. A segment that the id has
+ * not reached before security was enabled cannot refuse it. Confined to its event loop.
+ */
+final class WriterIdChecker {
+    private static final int MAX_ACCEPTED_COUNT = 1024;
+
+    private final ClusterClient cluster;
+    private final Set<CheckWriterId> acceptedChecks = new LinkedHashSet<>();
+
+    WriterIdChecker(ClusterClient cluster) {
+        this.cluster = cluster;
+    }
+
+    CompletableFuture<Void> checkWriterId(Layout layout, String writerId) {
+        var check = new CheckWriterId(layout.stream().streamId(), writerId);
+        if (layout.segments().size() == 1 || acceptedChecks.contains(check)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.allOf(layout.segments().stream()
+                        .map(SegmentInfo::containerId)
+                        .distinct()
+                        .map(containerId -> sendCheck(containerId, check))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenRun(() -> {
+                    acceptedChecks.add(check);
+                    if (acceptedChecks.size() > MAX_ACCEPTED_COUNT) {
+                        acceptedChecks.remove(acceptedChecks.iterator().next());
+                    }
+                });
+    }
+
+    /** A node of feature level 4 checks only the segment of each batch. */
+    private CompletableFuture<Success> sendCheck(int containerId, CheckWriterId check) {
+        return cluster.callContainer(containerId, check, Success.class)
+                .exceptionallyCompose(failure -> Completions.hasCode(failure, ErrorCode.UNSUPPORTED_VERSION)
+                        ? CompletableFuture.completedFuture(new Success())
+                        : CompletableFuture.failedFuture(failure));
+    }
+}
