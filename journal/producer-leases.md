@@ -66,8 +66,7 @@ Two changes followed from that. Records are converted in reused buffers, and par
 - The first batch after 2 s of silence takes two round trips. A longer lease would lengthen the wait of a new epoch.
 - If a node fails, and the events of its last 500 ms are tiered before the producer returns, the lookup needs the bucket. The table alone used to suffice.
 - A lease covers one connection between two errors. `KafkaDifferentialIT` found that an old holder otherwise stores and acknowledges other records at sequences that a later one has used.
-  That remains possible if a producer changes its node, returns within 2 s to the same connection without any error there, and reuses sequences. The records are then stored, or time out.
-  Making every change of node wait for the old lease would exclude it, and add 2 s to each failover.
+  A session also [waits for the lease of another node that still runs](bugs/returning-producer-reuses-sequences.md), since the producer can return to the same connection there.
 
 ## A batch that was stored twice
 

@@ -14,6 +14,9 @@ import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.TableMessage.Table;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ClusterView.Member;
+import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -107,6 +110,7 @@ class ProducerLeaseTest {
     @Test
     void storesNoOtherRecordsFromANewConnectionUnderALostLease() {
         produceValues(0, 0, List.of(0));
+        markFirstNodeDown();
         produceValues(1, 1, List.of(1));
 
         var response = listeners.sendRequest(
@@ -115,6 +119,46 @@ class ProducerLeaseTest {
         assertThat(listeners.awaitResult(response).errorCode()).isEqualTo(REQUEST_TIMED_OUT.code());
         assertThat(produceValues(0, 1, List.of(7))).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
         assertThat(listeners.readValues()).containsExactly(0, 1);
+    }
+
+    @Test
+    void storesNoOtherRecordsFromTheConnectionOfALostLease() {
+        produceValues(0, 0, List.of(0));
+        assertThat(produceValues(1, 1, List.of(1))).isEqualTo(NONE);
+
+        assertThat(produceValues(0, 1, List.of(7))).isNotEqualTo(NONE);
+
+        assertThat(listeners.readValues()).containsExactly(0, 1);
+    }
+
+    @Test
+    void waitsForNoLeaseOfANodeThatIsDown() {
+        produceBatch(0, 0);
+        markFirstNodeDown();
+
+        var answer = listeners.sendBatch(1, 0, BATCH_SIZE, createValues(BATCH_SIZE, BATCH_SIZE));
+        listeners.world.runFor(Duration.ofMillis(500));
+
+        assertThat(answer).isCompletedWithValue(NONE);
+    }
+
+    /** The node of the killed listener still runs, and never reports the end of its lease. */
+    @Test
+    void continuesAProducerWhoseRequestTimeoutIsShorterThanALease() {
+        produceBatch(0, 0);
+        listeners.replaceListener(0);
+
+        boolean stored = IntStream.range(0, 4).anyMatch(_ -> {
+            boolean acknowledged = produceWithTimeout(1, 0, BATCH_SIZE, Duration.ofSeconds(1));
+            listeners.awaitResult(listeners.callListener(1, backend -> {
+                ProducerPool.of(backend).evictIdleState(true);
+                return CompletableFuture.allOf();
+            }));
+            return acknowledged;
+        });
+
+        assertThat(stored).isTrue();
+        assertThat(listeners.readValues()).containsExactlyInAnyOrderElementsOf(createValues(0, 2 * BATCH_SIZE));
     }
 
     @Test
@@ -197,15 +241,32 @@ class ProducerLeaseTest {
 
     /** Sends the second batch at the start of {@code epoch}, and closes its connection. Returns whether it was acknowledged in time. */
     private boolean produceWithTimeout(int listenerIndex, int epoch, Duration timeout) {
+        return produceWithTimeout(listenerIndex, epoch, 0, timeout);
+    }
+
+    private boolean produceWithTimeout(int listenerIndex, int epoch, int firstSequence, Duration timeout) {
         var pipeline = new ProducePipeline(
                 new SplittableRandom(listeners.world.getRandom().nextLong()));
         var response = listeners.sendRequest(
                 listenerIndex,
                 pipeline,
-                listeners.createProduceRequest(0, epoch, 0, createValues(BATCH_SIZE, BATCH_SIZE)));
+                listeners.createProduceRequest(0, epoch, firstSequence, createValues(BATCH_SIZE, BATCH_SIZE)));
         listeners.world.runFor(timeout);
         pipeline.close();
         return response.isDone() && response.join().errorCode() == NONE.code();
+    }
+
+    /** Only the second listener has this view. */
+    private void markFirstNodeDown() {
+        ClusterView view = listeners.loops.get(1).getBrokers().view();
+        List<Member> members = view.members().stream()
+                .map(member -> member.node().nodeId() == 1 ? new Member(member.node(), NodeState.DOWN) : member)
+                .toList();
+        listeners
+                .loops
+                .get(1)
+                .setView(new ClusterView(
+                        view.clusterId(), view.version() + 1, view.voters(), members, view.containers()));
     }
 
     private void storeTwoBatchesInPart() {

@@ -109,7 +109,14 @@ final class SimulatedListeners {
 
     private void startListener(int index, ClusterView view) {
         SimulatedProcess process = world.startProcess("listener" + startedListenerCount);
-        var self = new NodeInfo(index + 1, 0, cluster.getAddresses().get(index), "", List.of(), 0, 9092, null);
+        long incarnation = view.members().stream()
+                .map(Member::node)
+                .filter(node -> node.nodeId() == index + 1)
+                .mapToLong(NodeInfo::incarnation)
+                .findFirst()
+                .orElse(0);
+        var self =
+                new NodeInfo(index + 1, incarnation, cluster.getAddresses().get(index), "", List.of(), 0, 9092, null);
         readMemories.add(index, new ReadMemory(64 << 20));
         var loop = new KafkaLoop(
                 new KafkaConfig(self, "", 1, 0),

@@ -178,8 +178,8 @@ public final class KeyedProducer {
         return sessionClosed
                 .thenCompose(_ -> fetchLayout())
                 .thenCompose(layout -> (permanentGap
-                                ? ProducerLease.fetchSettledProgress(cluster, key)
-                                : ProducerProgress.fetchProgress(cluster, key))
+                                ? ProducerLease.fetchSettledProgress(context, key)
+                                : ProducerProgress.fetchProgress(context, key))
                         .thenCompose(progress -> new KeyedSession(
                                         cluster,
                                         progress,

@@ -306,6 +306,9 @@ final class KeyedSession implements ProducerSession {
         }
         long endSequence = firstSequence + batch.getEventCount();
         boolean stored = matchInheritedEvents(batch, firstSequence) == Match.STORED;
+        if (!stored && writer == null) {
+            lastDispatch = CompletableFuture.allOf(lastDispatch, lease.awaitOtherNodes());
+        }
         nextSequence = endSequence;
         CompletableFuture<CompletableFuture<Void>> dispatch = CompletableFuture.allOf(
                         lastDispatch, lease.coverBatch(endSequence, batch.getEventCount(), pipelineId))

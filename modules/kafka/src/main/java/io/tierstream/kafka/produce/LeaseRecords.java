@@ -3,18 +3,21 @@ package io.tierstream.kafka.produce;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.kafka.TableCodec;
 import io.tierstream.client.partition.TableHandle;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.kafka.produce.ProducerProgress.Progress;
 import io.tierstream.protocol.message.TableMessage.Table;
 import io.tierstream.protocol.message.TableMessage.TableEntry;
+import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.runtime.Completions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * The entries of a producer's table that name the {@linkplain ProducerLease leases} and their last sequences. A session that has lost the
@@ -31,6 +34,7 @@ final class LeaseRecords {
     private static final int MAX_REPORT_ATTEMPT_COUNT = 3;
     private static final Duration REPORT_TIME_TO_LIVE = Duration.ofHours(1);
 
+    private final TokenContext context;
     private final ClusterClient cluster;
     private final int containerId;
     private final String reportTableName;
@@ -39,17 +43,19 @@ final class LeaseRecords {
     /** The ends of earlier sessions' leases, by key. */
     private final Map<String, Long> inheritedEnds;
 
-    /** The keys of {@link #inheritedEnds} before this session has removed any. */
-    private final Set<String> initialKeys;
+    /** {@link #inheritedEnds} before this session has changed any. */
+    private final Map<String, Long> initialEnds;
 
-    LeaseRecords(ClusterClient cluster, int containerId, String tableName, Table content) {
-        this.cluster = cluster;
+    LeaseRecords(TokenContext context, int containerId, String tableName, Table content) {
+        this.context = context;
+        this.cluster = context.getCluster();
         this.containerId = containerId;
         this.reportTableName = tableName + "/used";
-        this.ownKey =
-                KEY_PREFIX + Long.toHexString(cluster.getLoop().getRandom().nextLong());
+        this.ownKey = KEY_PREFIX
+                + Long.toHexString(cluster.getLoop().getRandom().nextLong())
+                + formatHolder(context.getConfig().self());
         this.inheritedEnds = decodeEnds(content);
-        this.initialKeys = Set.copyOf(inheritedEnds.keySet());
+        this.initialEnds = new TreeMap<>(inheritedEnds);
     }
 
     /** Returns 0 without an inherited lease. */
@@ -77,7 +83,36 @@ final class LeaseRecords {
     /** Returns whether every lease that this session has found in the table has been reported. */
     CompletableFuture<Boolean> detectEndOfInheritedLeases() {
         return TableHandle.fetchTable(cluster, containerId, reportTableName)
-                .thenApply(content -> decodeEnds(content).keySet().containsAll(initialKeys));
+                .thenApply(content -> decodeEnds(content).keySet().containsAll(initialEnds.keySet()));
+    }
+
+    /** Returns the ends of the leases that this session has found, and whose holders are other nodes that still run. */
+    Map<String, Long> findLeasesOfOtherNodes() {
+        if (initialEnds.isEmpty()) {
+            return Map.of();
+        }
+        List<String> holders = context.getLoop().getBrokers().view().members().stream()
+                .filter(Member::isRunning)
+                .map(Member::node)
+                .filter(node -> node.nodeId() != context.getConfig().self().nodeId())
+                .map(LeaseRecords::formatHolder)
+                .toList();
+        return initialEnds.entrySet().stream()
+                .filter(lease -> holders.stream().anyMatch(lease.getKey()::endsWith))
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max, TreeMap::new));
+    }
+
+    /** Returns whether all of {@link #findLeasesOfOtherNodes} have been reported. */
+    CompletableFuture<Boolean> detectEndOnOtherNodes() {
+        return TableHandle.fetchTable(cluster, containerId, reportTableName)
+                .thenApply(content -> decodeEnds(content)
+                        .keySet()
+                        .containsAll(findLeasesOfOtherNodes().keySet()));
+    }
+
+    /** Reports the expiry of {@link #findLeasesOfOtherNodes}, so that no later session waits for a holder that never reports. */
+    void reportExpiryOnOtherNodes() {
+        sendReport(findLeasesOfOtherNodes(), MAX_REPORT_ATTEMPT_COUNT);
     }
 
     /** Returns the changes of the producer's table. {@code ownEndSequence} is 0 if this session has no lease. */
@@ -104,15 +139,24 @@ final class LeaseRecords {
      * whole lease counts.
      */
     void reportUsage(long endSequence) {
-        sendReport(endSequence, MAX_REPORT_ATTEMPT_COUNT);
+        sendReport(Map.of(ownKey, endSequence), MAX_REPORT_ATTEMPT_COUNT);
     }
 
-    private void sendReport(long endSequence, int remainingAttemptCount) {
+    /** The key of a lease ends with it. */
+    private static String formatHolder(NodeInfo node) {
+        return "@%d.%x".formatted(node.nodeId(), node.incarnation());
+    }
+
+    /** A holder's own report has precedence. */
+    private void sendReport(Map<String, Long> ends, int remainingAttemptCount) {
         var _ = TableHandle.fetchTable(cluster, containerId, reportTableName)
                 .thenCompose(content -> {
-                    List<TableEntry> changes = new ArrayList<>(List.of(encodeEnd(ownKey, endSequence)));
-                    decodeEnds(content).entrySet().stream()
-                            .filter(entry -> !entry.getKey().equals(ownKey))
+                    Map<String, Long> reportedEnds = decodeEnds(content);
+                    List<TableEntry> changes = new ArrayList<>();
+                    ends.forEach((key, end) -> changes.add(
+                            encodeEnd(key, key.equals(ownKey) ? end : reportedEnds.getOrDefault(key, end))));
+                    reportedEnds.entrySet().stream()
+                            .filter(entry -> !ends.containsKey(entry.getKey()))
                             .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
                             .skip(MAX_COUNT)
                             .forEach(entry -> changes.add(encodeEnd(entry.getKey(), 0)));
@@ -122,7 +166,7 @@ final class LeaseRecords {
                 })
                 .whenComplete((_, error) -> {
                     if (error != null && remainingAttemptCount > 1 && Completions.hasCode(error, ErrorCode.FENCED)) {
-                        sendReport(endSequence, remainingAttemptCount - 1);
+                        sendReport(ends, remainingAttemptCount - 1);
                     }
                 });
     }

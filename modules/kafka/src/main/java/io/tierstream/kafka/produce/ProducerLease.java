@@ -1,6 +1,5 @@
 package io.tierstream.kafka.produce;
 
-import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.message.FingerprintMessage;
@@ -8,6 +7,7 @@ import io.tierstream.protocol.message.PartitionMessage;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +34,9 @@ final class ProducerLease {
     /** Null until the first wait. */
     private @Nullable CompletableFuture<Void> earlierLeasesEnded;
 
+    private @Nullable CompletableFuture<Void> otherLeasesEnded;
+    private boolean progressSaved;
+
     private @Nullable Grant confirmedGrant;
     private @Nullable Grant latestGrant;
     private long savedStoredEndSequence;
@@ -59,20 +62,21 @@ final class ProducerLease {
     }
 
     /** Fetches the progress once the earlier sessions that still run have ended their leases, so that a gap can be judged. */
-    static CompletableFuture<ProducerProgress> fetchSettledProgress(ClusterClient cluster, ProducerKey key) {
-        return pollProgress(cluster, key, cluster.getLoop().getNanos() + DURATION_NANOS + 2 * RENEWAL_INTERVAL_NANOS);
+    static CompletableFuture<ProducerProgress> fetchSettledProgress(TokenContext context, ProducerKey key) {
+        return pollProgress(
+                context, key, context.getCluster().getLoop().getNanos() + DURATION_NANOS + 2 * RENEWAL_INTERVAL_NANOS);
     }
 
     private static CompletableFuture<ProducerProgress> pollProgress(
-            ClusterClient cluster, ProducerKey key, long deadlineNanos) {
-        EventLoop loop = cluster.getLoop();
-        return ProducerProgress.fetchProgress(cluster, key)
+            TokenContext context, ProducerKey key, long deadlineNanos) {
+        EventLoop loop = context.getCluster().getLoop();
+        return ProducerProgress.fetchProgress(context, key)
                 .thenCompose(progress -> progress.getLeases()
                         .fetchReports()
                         .thenCompose(settled -> settled || loop.getNanos() - deadlineNanos >= 0
                                 ? CompletableFuture.completedFuture(progress)
                                 : awaitDelay(loop, TokenContext.RETRY_DELAY.toNanos())
-                                        .thenCompose(_ -> pollProgress(cluster, key, deadlineNanos))));
+                                        .thenCompose(_ -> pollProgress(context, key, deadlineNanos))));
     }
 
     private static CompletableFuture<Void> awaitDelay(EventLoop loop, long delayNanos) {
@@ -123,20 +127,45 @@ final class ProducerLease {
         }
         if (earlierLeasesEnded == null) {
             earlierLeasesEnded = awaitDelay(loop, remainingNanos);
-            pollReports(earlierLeasesEnded);
+            pollReports(progress.getLeases()::detectEndOfInheritedLeases, earlierLeasesEnded);
         }
         return earlierLeasesEnded;
     }
 
-    private void pollReports(CompletableFuture<Void> leasesEnded) {
+    /**
+     * Like {@link #awaitEarlierLeases}, for those of other nodes that still run. The producer can return to its connection there, and
+     * that session would store other records at the sequences that this one has used.
+     */
+    CompletableFuture<Void> awaitOtherNodes() {
+        if (otherLeasesEnded == null) {
+            var ended = new CompletableFuture<Void>();
+            otherLeasesEnded = ended;
+            LeaseRecords leases = progress.getLeases();
+            long remainingNanos = openNanos + INHERITED_DURATION_NANOS - loop.getNanos();
+            if (remainingNanos <= 0 || leases.findLeasesOfOtherNodes().isEmpty()) {
+                ended.complete(null);
+            } else {
+                loop.schedule(remainingNanos, () -> {
+                    // Only a saved update proves that they were not renewed.
+                    if (ended.complete(null) && progressSaved) {
+                        leases.reportExpiryOnOtherNodes();
+                    }
+                });
+                pollReports(leases::detectEndOnOtherNodes, ended);
+            }
+        }
+        return otherLeasesEnded;
+    }
+
+    private void pollReports(Supplier<CompletableFuture<Boolean>> detector, CompletableFuture<Void> leasesEnded) {
         if (leasesEnded.isDone()) {
             return;
         }
-        var _ = progress.getLeases().detectEndOfInheritedLeases().whenComplete((reported, error) -> {
+        var _ = detector.get().whenComplete((reported, error) -> {
             if (error == null && reported) {
                 leasesEnded.complete(null);
             } else {
-                loop.schedule(REPORT_POLL_INTERVAL_NANOS, () -> pollReports(leasesEnded));
+                loop.schedule(REPORT_POLL_INTERVAL_NANOS, () -> pollReports(detector, leasesEnded));
             }
         });
     }
@@ -173,6 +202,7 @@ final class ProducerLease {
                 .whenComplete((_, error) -> {
                     failed |= error != null;
                     if (error == null) {
+                        progressSaved = true;
                         savedStoredEndSequence = Math.max(savedStoredEndSequence, storedEndSequence);
                     }
                 });

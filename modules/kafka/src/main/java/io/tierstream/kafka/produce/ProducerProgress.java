@@ -3,6 +3,7 @@ package io.tierstream.kafka.produce;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.kafka.TableCodec;
 import io.tierstream.client.partition.TableHandle;
+import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.message.PartitionMessage;
 import io.tierstream.protocol.message.PartitionMessage.PartitionBatch;
 import io.tierstream.protocol.message.TableMessage;
@@ -124,7 +125,8 @@ public final class ProducerProgress {
         unreservedEndChanged = unreservedEndSequence != savedUnreservedEnd;
     }
 
-    static CompletableFuture<ProducerProgress> fetchProgress(ClusterClient cluster, ProducerKey key) {
+    static CompletableFuture<ProducerProgress> fetchProgress(TokenContext context, ProducerKey key) {
+        ClusterClient cluster = context.getCluster();
         int containerId = ProduceRequests.getProgressContainerId(key.producerId());
         String name = TableMessage.PRODUCER_TABLE_PREFIX
                 + "%d/%d/%d".formatted(key.streamId(), key.producerId(), key.partition());
@@ -132,7 +134,7 @@ public final class ProducerProgress {
                 .thenApply(content -> new ProducerProgress(
                         key,
                         new TableHandle(cluster, containerId, name, content.version(), TIME_TO_LIVE),
-                        new LeaseRecords(cluster, containerId, name, content),
+                        new LeaseRecords(context, containerId, name, content),
                         content,
                         cluster.getViewTracker().getView().clusterId().hashCode()));
     }
