@@ -19,6 +19,8 @@
 | Serve after any timeout | A rollback would go unnoticed although one node can prove it. |
 | Move to every store that has not failed | A store that has lost its containers reports no failure, so two such stores would pass them back and forth. |
 
+The first version let balancing return a container to a failing store as soon as the cluster served. It moved back and forth, and tiering never started. Such a store now gets none until the cluster has opened.
+
 **Limits.** If the only evidence of a rollback is in the objects that fail for 10 s, the cluster answers from its old state, where it waited before. A container that cannot recover its journal still [stops all streams](late-container-hides-rollback.md).
 
 **Cost.** The stores that reach the bucket own all containers until balancing returns them.

@@ -48,8 +48,8 @@ final class ClientLoop {
         this.layouts = new LayoutCache(cluster);
         this.writerFactory = new WriterFactory(cluster, options.maxBatchDelay(), dictionaries);
         if (options.credentials() != null) {
- writerFactory.enableWriterIdChecks();
-}
+            writerFactory.enableWriterIdChecks();
+        }
         this.drainScheduler = new DrainScheduler(loop);
         cluster.getViewTracker().getReplacement().thenAccept(this::abort);
     }

@@ -65,8 +65,8 @@ final class TokenClients {
         this.layouts = new LayoutCache(cluster);
         this.writerFactory = new WriterFactory(cluster, MAX_BATCH_DELAY);
         if (session.hasToken()) {
- writerFactory.enableWriterIdChecks();
-}
+            writerFactory.enableWriterIdChecks();
+        }
     }
 
     IdleConnectionLimiter.Scope getConnections() {

@@ -30,8 +30,8 @@ import io.tierstream.store.HistoryService;
 import io.tierstream.store.SegmentStore;
 import io.tierstream.store.restore.BucketGuard;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -279,7 +279,8 @@ public final class NodeAssembly {
             BooleanSupplier hasOwnerRecord = bucket::hasOwnerRecord;
             history = new LoopConfined<>(
                     createLoop(HISTORY_LOOP_NAME),
-                    loop -> new HistoryService(loop, resources.registry(), objectStore, hasOwnerRecord, spec.history()));
+                    loop -> new HistoryService(
+                            loop, resources.registry(), objectStore, hasOwnerRecord, spec.history()));
         }
     }
 

@@ -68,7 +68,8 @@ class EnablingSecurityTest {
                 client.getAdmin().createStream(stream);
                 appendEvents(client, stream, "import", 3);
             }
-            client.getAdmin().createStream("split", StreamConfig.DEFAULT, List.of(Bytes.ofUtf8("1"), Bytes.ofUtf8("2")));
+            client.getAdmin()
+                    .createStream("split", StreamConfig.DEFAULT, List.of(Bytes.ofUtf8("1"), Bytes.ofUtf8("2")));
             appendEvents(client, "split", "import", 1);
             client.getAdmin().resetGroup("split", "earlier", GroupStart.Boundary.START);
             assertThat(countGroupEvents(client, "group")).isEqualTo(3);
@@ -113,7 +114,8 @@ class EnablingSecurityTest {
         TierstreamClient own = secured.connectClient(ownToken);
 
         assertThatThrownBy(() -> {
-                    try (EventWriter writer = own.createWriter("split", WriterOptions.DEFAULT.withCallerSequences("import"))) {
+                    try (EventWriter writer =
+                            own.createWriter("split", WriterOptions.DEFAULT.withCallerSequences("import"))) {
                         var _ = writer.appendWithSequence(1, "1".getBytes(UTF_8), "1".getBytes(UTF_8));
                         writer.flush();
                     }
@@ -130,7 +132,8 @@ class EnablingSecurityTest {
     void resetCreatesNoGroupUnderAnEarlierName() {
         Admin own = secured.connectClient(ownToken).getAdmin();
 
-        assertThatThrownBy(() -> own.resetGroup("split", "earlier", GroupStart.Boundary.START)).hasMessageContaining(REFUSAL);
+        assertThatThrownBy(() -> own.resetGroup("split", "earlier", GroupStart.Boundary.START))
+                .hasMessageContaining(REFUSAL);
 
         assertThat(admin.listGroups("split")).map(GroupSummary::name).containsExactly(":shared/earlier");
     }

@@ -85,7 +85,12 @@ public final class HistoryService implements ConnectionHandler {
     }
 
     /** {@code hasOwnerRecord} tells whether the node's bucket has an owner record, without which a missing object proves nothing. */
-    public HistoryService(EventLoop loop, ServiceRegistry registry, ObjectStore objectStore, BooleanSupplier hasOwnerRecord, HistoryConfig config) {
+    public HistoryService(
+            EventLoop loop,
+            ServiceRegistry registry,
+            ObjectStore objectStore,
+            BooleanSupplier hasOwnerRecord,
+            HistoryConfig config) {
         this.hasOwnerRecord = hasOwnerRecord;
         this.loop = loop;
         this.cache = new SliceCache(loop, objectStore, config);

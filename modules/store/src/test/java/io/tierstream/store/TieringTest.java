@@ -384,7 +384,8 @@ class TieringTest extends StoreFixture {
     }
 
     private HistoryService startHistoryService(HistoryConfig config) {
-        return new HistoryService(node.createEventLoop(), node.getServiceRegistry(), bucket.createClient(node), () -> true, config);
+        return new HistoryService(
+                node.createEventLoop(), node.getServiceRegistry(), bucket.createClient(node), () -> true, config);
     }
 
     private List<String> getChunkKeys() {

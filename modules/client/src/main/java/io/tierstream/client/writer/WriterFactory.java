@@ -87,7 +87,8 @@ public final class WriterFactory {
     public CompletableFuture<StreamWriter> openWriter(String streamName, WriterOptions options, int windowSeconds) {
         return layoutRequests
                 .fetchCurrentLayout(streamName)
-                .thenCompose(layout -> checkWriterId(layout, options).thenCompose(ignored -> createSession(options, windowSeconds))
+                .thenCompose(layout -> checkWriterId(layout, options)
+                        .thenCompose(ignored -> createSession(options, windowSeconds))
                         .thenApply(session -> createWriter(layout, session, options)));
     }
 

@@ -7,7 +7,6 @@ import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.ProblemCode;
-import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,7 +27,17 @@ final class BucketlessStores {
     private Set<Integer> refusedIds = Set.of();
     private long refusalChangeNanos;
 
-    static boolean isBucketRefused(NodeSession session) {
+    /** The stores that have blocked the opening of the cluster, until it opens. */
+    private final Set<Integer> blockingIds = new TreeSet<>();
+
+    /** Returns whether balancing may move a container to the store. */
+    boolean mayReceiveContainer(NodeSession session) {
+        return !isBucketRefused(session)
+                && !session.heartbeat.fence().bucketUnreachable()
+                && !blockingIds.contains(session.getNode().nodeId());
+    }
+
+    private static boolean isBucketRefused(NodeSession session) {
         return session.heartbeat.problems().stream().anyMatch(problem -> problem.code() == ProblemCode.BUCKET_REFUSED);
     }
 
@@ -42,8 +51,13 @@ final class BucketlessStores {
             refusedIds = currentRefusedIds;
             refusalChangeNanos = nowNanos;
         }
-        Set<Integer> excludedIds = new TreeSet<>(nowNanos - refusalChangeNanos >= REFUSAL_DELAY_NANOS ? refusedIds : Set.of());
-        if (isOpeningBlocked(view, stores.values())) {
+        Set<Integer> excludedIds =
+                new TreeSet<>(nowNanos - refusalChangeNanos >= REFUSAL_DELAY_NANOS ? refusedIds : Set.of());
+        if (stores.values().stream()
+                .anyMatch(session -> session.heartbeat.fence().clusterPhase() == Phase.EXTENDED)) {
+            blockingIds.clear();
+        } else if (stores.values().stream().anyMatch(session -> blocksOpening(view, session))) {
+            blockingIds.addAll(selectIds(stores, session -> blocksOpening(view, session)));
             // A store without containers has not shown that its checks pass.
             excludedIds.addAll(selectIds(stores, session -> !hasAnsweredCheck(session.heartbeat.fence())));
         }
@@ -58,14 +72,13 @@ final class BucketlessStores {
     }
 
     /** After a start of all stores, every container awaits the checks of all others. */
-    private static boolean isOpeningBlocked(ClusterView view, Collection<NodeSession> stores) {
-        return stores.stream().noneMatch(session -> session.heartbeat.fence().clusterPhase() == Phase.EXTENDED)
-                && stores.stream()
-                        .filter(session -> session.heartbeat.fence().bucketUnreachable())
-                        .filter(session -> session.heartbeat.fence().containers().stream()
-                                .noneMatch(container -> container.phase().compareTo(Phase.CHECKED) >= 0))
-                        .anyMatch(session -> view.containers().stream()
-                                .anyMatch(owner -> owner.nodeId() == session.getNode().nodeId()));
+    private static boolean blocksOpening(ClusterView view, NodeSession session) {
+        FenceReport report = session.heartbeat.fence();
+        return report.bucketUnreachable()
+                && report.containers().stream()
+                        .noneMatch(container -> container.phase().compareTo(Phase.CHECKED) >= 0)
+                && view.containers().stream()
+                        .anyMatch(owner -> owner.nodeId() == session.getNode().nodeId());
     }
 
     private static boolean hasAnsweredCheck(FenceReport report) {

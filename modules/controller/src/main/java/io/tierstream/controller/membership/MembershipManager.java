@@ -82,8 +82,12 @@ public final class MembershipManager {
             lastChangeNanosByNode.put(member.node().nodeId(), detector.getClockNanos());
         }
 
-        Set<Integer> excludedIds = bucketlessStores.findExcludedIds(view, liveSessions, health::isOnProbation, detector.getClockNanos());
-        var planner = new ContainerPlanner(members.values(), view.containers(), nodeId -> health.isOnProbation(nodeId) || excludedIds.contains(nodeId));
+        Set<Integer> excludedIds =
+                bucketlessStores.findExcludedIds(view, liveSessions, health::isOnProbation, detector.getClockNanos());
+        var planner = new ContainerPlanner(
+                members.values(),
+                view.containers(),
+                nodeId -> health.isOnProbation(nodeId) || excludedIds.contains(nodeId));
         List<Assignment> assignments = planner.planRequiredAssignments(
                 new UnreachableContainers(cluster, detector)::contains, containerLoads, health::getWeight);
         boolean drainInSteps = drainScheduler.isDrainInSteps(view, changedMembers, detector.getClockNanos());
@@ -155,7 +159,7 @@ public final class MembershipManager {
         return session != null
                 && !session.heartbeat.warmingUp()
                 && !health.hasSymptom(node.nodeId())
-                && !BucketlessStores.isBucketRefused(session)
+                && bucketlessStores.mayReceiveContainer(session)
                 && upNanos >= config.rebalanceDelay().toNanos();
     }
 

@@ -229,7 +229,9 @@ final class NativeRequest {
     /** Only caller sequences are compared between sessions, so only they need the state of the same id without an owner. */
     private @Nullable Failure checkSharedWriterId(Segment segment, WriterSession session) {
         return session.callerSequences()
- ? SharedWriterIds.findRefusal(segment, session.writerId(), connection.getConnection().getPrincipal()) : null;
+                ? SharedWriterIds.findRefusal(
+                        segment, session.writerId(), connection.getConnection().getPrincipal())
+                : null;
     }
 
     private @Nullable Failure checkSequences(WriterHandle handle, Segment segment, SegmentWriter writer) {

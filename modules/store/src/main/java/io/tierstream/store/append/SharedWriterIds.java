@@ -19,9 +19,9 @@ public final class SharedWriterIds {
         return Stream.ofNullable(state.findLiveStream(request.streamId()))
                 .flatMap(stream -> stream.getUnfinishedSegments().stream())
                 .filter(segment -> !segment.hasWriter(request.writerId()))
-                .<Message>mapMulti((segment, refusals) -> Stream.ofNullable(
-                                findRefusal(segment, request.writerId(), principal))
-                        .forEach(refusals))
+                .<Message>mapMulti(
+                        (segment, refusals) -> Stream.ofNullable(findRefusal(segment, request.writerId(), principal))
+                                .forEach(refusals))
                 .findFirst()
                 .orElseGet(Success::new);
     }

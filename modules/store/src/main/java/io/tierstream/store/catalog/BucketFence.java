@@ -93,11 +93,12 @@ final class BucketFence {
                 .thenCompose(key -> key.isEmpty()
                         ? CompletableFuture.completedFuture(null)
                         : store.readRecord(chain.getHeadSequence())
-                                .thenCompose(head -> head.isPresent() && head.get().content() == null
-                                        ? CompletableFuture.completedFuture(null)
-                                        : context.confirmOwnership().thenRun(() -> {
-                                            throw monitor.reportMissingChunk(key.get());
-                                        })))
+                                .thenCompose(head ->
+                                        head.isPresent() && head.get().content() == null
+                                                ? CompletableFuture.completedFuture(null)
+                                                : context.confirmOwnership().thenRun(() -> {
+                                                    throw monitor.reportMissingChunk(key.get());
+                                                })))
                 .thenRun(monitor::clearMissingChunk);
     }
 

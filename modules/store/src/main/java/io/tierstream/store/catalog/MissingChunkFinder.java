@@ -81,8 +81,8 @@ final class MissingChunkFinder {
                 ? CompletableFuture.completedFuture(false)
                 : context.index()
                         .findEntry(entry.getKey())
-                        .thenApply(current ->
-                                current.map(IndexEntry::getReferencedKey).equals(Optional.of(entry.getReferencedKey())));
+                        .thenApply(current -> current.map(IndexEntry::getReferencedKey)
+                                .equals(Optional.of(entry.getReferencedKey())));
     }
 
     private CompletableFuture<Deque<SliceEntry>> selectMissingChunks(List<SliceEntry> entries) {
