@@ -122,6 +122,7 @@ class WideChunkTest extends StoreFixture {
                 node.createEventLoop(),
                 node.getServiceRegistry(),
                 bucket.createClient(node),
+                () -> true,
                 HistoryConfig.createDefault(1 << 20));
         connect().openWriter(SESSION).append(ROOT, "a:1");
         flushStream();
