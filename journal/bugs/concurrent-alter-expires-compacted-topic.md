@@ -14,3 +14,6 @@ it sent the same stale settings again. CreatePartitions and `stream update --top
 **Tests.** `TopicChangeTest.concurrentSettingsGiveTheResultOfASerialOrder`, `UpdateRoundsTest.refusesTheAbandonedUpdatesOfARoundAfterOneThatWasComputedFromALayout`.
 
 **Cost.** Of N overlapping Kafka changes of one topic, the last needs up to N lookups. If they take over 5 s, it gets a retryable error. Not measured.
+
+A model tester of clients and connectors then found the same cause in `8798e18f` as `concurrent-create-partitions-lowers-count`: of two overlapping CreatePartitions, the smaller count could apply last.
+`TopicChangeTest.concurrentPartitionCountsEndWithTheGreatest` covers it.

@@ -1,15 +1,20 @@
 package io.tierstream.controller;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tierstream.controller.state.Command;
 import io.tierstream.controller.state.Command.ChangeStreamConfig;
 import io.tierstream.controller.state.Proposer;
 import io.tierstream.controller.state.StreamCatalog;
+import io.tierstream.controller.state.StreamState;
 import io.tierstream.controller.state.Validation;
 import io.tierstream.protocol.message.ControllerMessage.ConfigureStream;
 import io.tierstream.protocol.message.ControllerMessage.PrepareUpdate;
 import io.tierstream.protocol.message.ControllerMessage.UpdatePrepared;
 import io.tierstream.protocol.message.Message;
+import io.tierstream.protocol.model.CleanupPolicy;
 import io.tierstream.protocol.model.StreamInfo;
+import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -69,9 +74,13 @@ final class UpdateRounds {
                 loop.execute(() -> finishRound(request.name(), round));
             }
             Validation.checkSettings(change); // A refused command would leave a gap in the versions.
+            checkCleanupPolicy(change, round.nextConfigVersion);
             change = createChange(request, round.nextConfigVersion++);
-        } else if (round != null && request.configVersion() == round.nextConfigVersion) {
-            finishRound(request.name(), round); // Its remaining updates must not get versions after this one's.
+        } else {
+            checkCleanupPolicy(change, change.configVersion());
+            if (round != null && request.configVersion() == round.nextConfigVersion) {
+                finishRound(request.name(), round); // Its remaining updates must not get versions after this one's.
+            }
         }
         proposer.submitCommand(new Command.ApplyOnce(request.requestToken(), change), callback);
     }
@@ -106,6 +115,26 @@ final class UpdateRounds {
     private void finishRound(String name, Round round) {
         if (roundsByName.remove(name, round) && !round.nextRepliesByLookupToken.isEmpty()) {
             startRound(name, round.nextRepliesByLookupToken);
+        }
+    }
+
+    /** A compacted topic must keep the last record of each key. A change for an earlier {@code configVersion} is fenced instead. */
+    private void checkCleanupPolicy(ChangeStreamConfig change, long configVersion) {
+        StreamState stream = catalog.findStream(change.streamId());
+        if (stream == null
+                || configVersion < stream.getInfo().configVersion()
+                || (requireNonNullElse(change.retentionMillis(), 0L) == 0
+                        && requireNonNullElse(change.retentionBytes(), 0L) == 0)) {
+            return;
+        }
+        Topic topic = stream.getInfo().getTopic();
+        if (!CleanupPolicy.isExpiring(
+                change.topic() == null
+                        ? topic
+                        : topic.withSettings(change.topic().settings()))) {
+            throw Validation.createError(
+                    "stream name='%s' has cleanup.policy=compact, whose records do not expire; first set cleanup.policy=compact,delete with a Kafka client"
+                            .formatted(change.name()));
         }
     }
 

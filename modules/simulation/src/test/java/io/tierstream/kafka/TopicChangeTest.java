@@ -7,7 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tierstream.client.StreamUpdate;
 import io.tierstream.kafka.admin.ConfigRequests;
 import io.tierstream.kafka.admin.RecordDeletions;
+import io.tierstream.kafka.admin.TopicRequests;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Priority;
+import io.tierstream.protocol.model.Routing;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.model.TopicOptions;
@@ -16,6 +20,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
@@ -45,6 +51,51 @@ class TopicChangeTest {
                         new Topic.Setting("cleanup.policy", "compact"),
                         new Topic.Setting("retention.ms", "10000"),
                         new Topic.Setting("segment.ms", "2"));
+    }
+
+    @Test
+    void concurrentPartitionCountsEndWithTheGreatest() {
+        createSinglePartitionTopic();
+
+        var changes = List.of(createPartitions(0, 3), createPartitions(1, 2));
+
+        assertThat(changes).map(listeners::awaitResult).startsWith(Errors.NONE);
+        assertThat(fetchStream().countPartitions()).isEqualTo(3);
+    }
+
+    @Test
+    void sizeLimitOfSeveralPartitionsStaysUntilARequestRemovesIt() {
+        listeners.awaitResult(listeners.admin.updateStream(TOPIC, new StreamUpdate(null, null, null, 1000L, null)));
+
+        assertThat(listeners.awaitResult(alterSetting(0, "segment.ms", "1"))).isEqualTo(Errors.NONE);
+        assertThat(fetchStream().config().retentionBytes()).isEqualTo(1000);
+        assertThat(listeners.awaitResult(alterSetting(0, "retention.bytes", "-1")))
+                .isEqualTo(Errors.NONE);
+        assertThat(fetchStream().config().retentionBytes()).isZero();
+    }
+
+    @Test
+    void partitionsAreNotAddedToATopicWithASizeLimit() {
+        createSinglePartitionTopic();
+        assertThat(listeners.awaitResult(alterSetting(0, "retention.bytes", "1000")))
+                .isEqualTo(Errors.NONE);
+
+        assertThat(listeners.awaitResult(createPartitions(0, 2))).isEqualTo(Errors.INVALID_CONFIG);
+        assertThat(fetchStream().countPartitions()).isEqualTo(1);
+    }
+
+    @Test
+    void compactedTopicGetsARetentionOnlyWithThePolicyDelete() {
+        var update = new StreamUpdate(null, 5000L, null);
+        listeners.awaitResult(alterSetting(0, "cleanup.policy", "compact"));
+
+        assertThatThrownBy(() -> listeners.awaitResult(listeners.admin.updateStream(TOPIC, update)))
+                .hasMessageContaining("cleanup.policy=compact,delete");
+        assertThat(fetchStream().config().retentionMillis()).isZero();
+
+        listeners.awaitResult(alterSetting(0, "cleanup.policy", "compact,delete"));
+        listeners.awaitResult(listeners.admin.updateStream(TOPIC, update));
+        assertThat(fetchStream().config().retentionMillis()).isEqualTo(5000);
     }
 
     @Test
@@ -111,6 +162,30 @@ class TopicChangeTest {
 
         assertThat(listeners.awaitResult(existing).stream().name()).isEqualTo(TOPIC);
         assertThatThrownBy(() -> listeners.awaitResult(missing)).hasMessageContaining("does not exist");
+    }
+
+    private void createSinglePartitionTopic() {
+        listeners.awaitResult(listeners.admin.deleteStream(TOPIC));
+        listeners.awaitResult(listeners.admin.createStream(
+                TOPIC,
+                new StreamConfig(Routing.HASHED, 1_000_000, 0, Priority.NORMAL),
+                List.of(),
+                TopicOptions.ofPartitionCount(1)));
+    }
+
+    private CompletableFuture<Errors> createPartitions(int listenerIndex, int partitionCount) {
+        var request = new CreatePartitionsRequestData();
+        request.topics()
+                .add(new CreatePartitionsTopic()
+                        .setName(TOPIC)
+                        .setCount(partitionCount)
+                        .setAssignments(null));
+        return listeners
+                .callListener(
+                        listenerIndex,
+                        context -> new TopicRequests(context).createPartitions(request, ChangeGuard.NONE))
+                .thenApply(
+                        response -> Errors.forCode(response.results().getFirst().errorCode()));
     }
 
     private void appendRecords() {

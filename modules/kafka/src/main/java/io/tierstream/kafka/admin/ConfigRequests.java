@@ -53,6 +53,9 @@ public record ConfigRequests(TokenContext context) {
                                         resource.resourceName(),
                                         request.validateOnly(),
                                         guard,
+                                        resource.configs().stream()
+                                                .map(AlterConfigsRequestData.AlterableConfig::name)
+                                                .toList(),
                                         values -> {
                                             values.clear();
                                             resource.configs()
@@ -75,6 +78,9 @@ public record ConfigRequests(TokenContext context) {
                                         resource.resourceName(),
                                         request.validateOnly(),
                                         guard,
+                                        resource.configs().stream()
+                                                .map(AlterableConfig::name)
+                                                .toList(),
                                         values -> resource.configs().forEach(change -> applyChange(values, change)))
                                 .thenApply(
                                         error -> new IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse()
@@ -109,16 +115,21 @@ public record ConfigRequests(TokenContext context) {
             String name,
             boolean validateOnly,
             ChangeGuard guard,
+            List<String> names,
             Consumer<SortedMap<String, String>> change) {
         if (resourceType != ConfigResource.Type.TOPIC.id()) {
             return completedFuture(new ApiError(Errors.INVALID_REQUEST, "only the settings of topics can be altered"));
         }
         return TopicRequests.convertOutcome(new TopicRequests(context)
-                .changeTopic(name, validateOnly, guard, layout -> planChange(layout.stream(), change)));
+                .changeTopic(name, validateOnly, guard, layout -> planChange(layout.stream(), names, change)));
     }
 
-    /** It also names limits that the stream has already, since the bucket may lack those of an attempt that has timed out. */
-    private static StreamChange planChange(StreamInfo stream, Consumer<SortedMap<String, String>> change) {
+    /**
+     * It also names limits that the stream has already, since the bucket may lack those of an attempt that has timed out. The size limit
+     * of several partitions is no Kafka setting, so it stays unless the request has it among its {@code names}, which removes it.
+     */
+    private static StreamChange planChange(
+            StreamInfo stream, List<String> names, Consumer<SortedMap<String, String>> change) {
         SortedMap<String, String> values =
                 new TreeMap<>(TopicSettings.of(stream).values());
         change.accept(values);
@@ -128,9 +139,10 @@ public record ConfigRequests(TokenContext context) {
                         stream.getTopic().settings().stream().map(setting -> new Topic.Setting(setting.name(), null)),
                         settings.selectStored().stream())
                 .toList();
-        long retentionBytes = settings.isExpiring() && stream.countPartitions() > 1
-                ? stream.config().retentionBytes()
-                : settings.getLimit(TopicSettings.RETENTION_BYTES);
+        long retentionBytes =
+                settings.isExpiring() && stream.countPartitions() > 1 && !names.contains(TopicSettings.RETENTION_BYTES)
+                        ? stream.config().retentionBytes()
+                        : settings.getLimit(TopicSettings.RETENTION_BYTES);
         return new StreamChange(
                 new StreamUpdate(null, settings.getLimit(TopicSettings.RETENTION), null, retentionBytes, null),
                 new TopicOptions(List.of(), 0, changes));

@@ -147,6 +147,7 @@ public record TopicRequests(TokenContext context) {
                                     + " partitions; a stream with routing=HASHED can get more")
                             .formatted(topic.name()));
         }
+        TopicSettings.of(stream).checkSizeLimit(topic.name(), topic.count());
         TopicOptions partitions = TopicOptions.ofPartitionCount(topic.count())
                 .divideSegments(stream.config().routing(), layout.segments());
         var _ = partitions.changeTopic(stream.config().routing(), stream.getTopic()); // Checks the limits.

@@ -2,6 +2,7 @@ package io.tierstream.kafka.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tierstream.protocol.model.CleanupPolicy;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.Topic;
 import java.math.BigInteger;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 record TopicSettings(SortedMap<String, String> values) {
     static final String RETENTION = "retention.ms";
     static final String RETENTION_BYTES = "retention.bytes";
-    static final String CLEANUP_POLICY = "cleanup.policy";
+    static final String CLEANUP_POLICY = CleanupPolicy.SETTING_NAME;
     private static final String TIMESTAMP_TYPE = "message.timestamp.type";
 
     static final Map<String, String> DEFAULTS =
@@ -75,7 +76,7 @@ record TopicSettings(SortedMap<String, String> values) {
 
     /** As in Kafka, the limits of a topic that is only compacted have no effect. */
     boolean isExpiring() {
-        return splitList(values.getOrDefault(CLEANUP_POLICY, "delete")).contains("delete");
+        return CleanupPolicy.isExpiring(values.get(CLEANUP_POLICY));
     }
 
     /** Returns the limit that applies, or 0 for none. */
