@@ -9,7 +9,7 @@
 **Fix.** The change is [refused while a consumer is connected](repartition-reorders-idempotent-producer.md). A later Fetch at an earlier offset, as from a checkpoint, fails with `POLICY_VIOLATION`.
 `OFFSET_OUT_OF_RANGE` was rejected, since clients answer it with a silent reset. The offset 0 still stands for the start. Before feature level 5 the Fetch still jumps, since an earlier coordinator translates no commit.
 
-**Limit.** After a restore, a Fetch still jumps, as running consumers must continue. A bounded job that spans a restore thus ends without the renumbered events before its stopping offset.
+**Limit.** After a restore, [a Fetch still jumps](restore-ends-bounded-read.md).
 
 **Tests.** `RenumberedOffsetsTest.fetchAtAnOffsetFromBeforeAChangeOfThePartitionsFailsWithoutAReset`, and `KafkaRepartitionIT.partitionsChangeOnlyAfterTheKafkaClientsHaveStopped`.
 

@@ -9,6 +9,7 @@
 **Fix.** OffsetFetch returns the commit in the present numbering. For clients other than Java, it also raises a prefix topic's commit to the earliest offset.
 Returning it only when it precedes the earliest offset was rejected: that needs the same search, and Kafka's tools would still compute lags across numberings.
 
-**Test.** `RenumberedOffsetsTest.commitFromBeforeAChangeOfThePartitionsIsTheStartOfEach`.
+**Tests.** In `RenumberedOffsetsTest`: `commitFromBeforeAChangeOfThePartitionsIsTheStartOfEach` and `translatedCommitNeedsNoSecondSearch`.
 
-**Cost.** Until the group commits again, OffsetFetch runs a search, which can need the object store. During its outage, the request then fails retryably for all topics that it names.
+**Cost.** The first OffsetFetch of such a commit runs a search, which can need the object store. During its outage, the request then fails retryably for all topics that it names.
+The results are kept, so that a retry for many partitions makes progress.

@@ -25,6 +25,7 @@ import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.protocol.rpc.ChangeGuard;
+import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
@@ -298,6 +299,37 @@ class RenumberedOffsetsTest {
         assertThat(fetchPartitions(TOPIC, List.of(0)).getFirst().committedLeaderEpoch())
                 .as("the committed leader epoch")
                 .isEqualTo(FOREIGN_LEADER_EPOCH);
+    }
+
+    @Test
+    void translatedCommitNeedsNoSecondSearch() {
+        appendBatch(80);
+        listeners.world.runFor(Duration.ofSeconds(1));
+        Instant time = Instant.EPOCH.plusNanos(listeners.client.getLoop().getWallTimeMicros() * 1000);
+        listeners.world.runFor(Duration.ofSeconds(1));
+        appendBatch(80);
+        commitOffset(TOPIC, 0, 20);
+        listeners.awaitResult(listeners.admin.flushStream(TOPIC));
+        listeners.awaitResult(listeners.admin.truncateStream(TOPIC, time));
+        setBoundaries("2", "4", "6");
+        Map<Integer, Long> translated = fetchCommits(TOPIC, List.of(0));
+        listeners.cluster.getNodes().forEach(SimulatedNode::restart); // Empties the caches.
+        listeners.world.runFor(Duration.ofSeconds(20));
+        listeners.cluster.getObjectStore().setOutage(true);
+
+        assertThat(fetchCommits(TOPIC, List.of(0))).isEqualTo(translated);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "restore-ends-bounded-read", message = "the records before the stored end offset")
+    void boundedReadAcrossARestoreGetsEveryRetainedRecord() {
+        appendBatch(80);
+        long endOffset = createConsumer(0).listOffset(LATEST_TIMESTAMP);
+        restoreCluster();
+
+        assertThat(createConsumer(0).readToEnd(0).headMap(endOffset))
+                .as("the records before the stored end offset")
+                .hasSize(30);
     }
 
     private Layout getLayout() {

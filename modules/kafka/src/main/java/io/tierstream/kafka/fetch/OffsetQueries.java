@@ -114,7 +114,12 @@ public final class OffsetQueries {
     /** See {@link PartitionLog#translateOffset}. */
     public CompletableFuture<Long> translateOffset(Layout layout, int partition, long offset) {
         return layout.stream().getTopic().precedesLastNumbering(offset)
-                ? openLog(layout, partition).translateOffset(offset)
+                ? TranslatedOffsets.of(context)
+                        .translateCommit(
+                                layout,
+                                partition,
+                                offset,
+                                () -> openLog(layout, partition).translateOffset(offset))
                 : CompletableFuture.completedFuture(offset);
     }
 

@@ -82,8 +82,8 @@ final class RangeLog implements PartitionLog {
     /** Returns the present offset of the first record that {@code deletion} has left. */
     CompletableFuture<Long> translateDeletion(Topic.Deletion deletion) {
         return layout.stream().getTopic().isRenumbered(deletion)
-                ? TranslatedDeletions.of(context)
-                        .findStartOffset(
+                ? TranslatedOffsets.of(context)
+                        .translateDeletion(
                                 layout.stream(),
                                 deletion,
                                 () -> translateOffset(deletion.startOffset())

@@ -323,7 +323,12 @@ public record CommittedOffsets(TokenContext context, GroupCoordinator coordinato
                                 && layout.stream().findOwnPrefixTopic() != null
                         ? queries.raiseToStart(layout, offset.partition(), translated)
                         : completedFuture(translated))
-                .thenApply(offset::withOffset);
+                .thenApply(offset::withOffset)
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        Errors.forException(error)
+                                        == Errors.NOT_LEADER_OR_FOLLOWER // The search has not started in time.
+                                ? Errors.COORDINATOR_LOAD_IN_PROGRESS.exception()
+                                : error));
     }
 
     /** A restore of format version 1 has reused the offsets of lost records, and an earlier commit must not skip the new ones. */
