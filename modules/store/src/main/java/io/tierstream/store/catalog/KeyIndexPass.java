@@ -16,6 +16,7 @@ import io.tierstream.store.index.IndexEntry.LatestKey;
 import io.tierstream.store.index.IndexKey;
 import io.tierstream.store.index.IndexRange;
 import io.tierstream.store.index.Tasks;
+import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.StoredStream;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -141,7 +142,7 @@ final class KeyIndexPass {
         Map<Long, Long> offsets = new HashMap<>();
         progressEntries.forEach(entry -> offsets.put(entry.getKey().segmentId(), ((KeyProgress) entry).endOffset()));
         return catalog.listSegmentIds(streamId, 0).thenCompose(segmentIds -> {
-            var remaining = new UnindexedSlices(context, catalog, streamId, segmentIds, offsets);
+            var remaining = new UnindexedSlices(context, catalog, streamId, segmentIds, offsets, this::checkKeyCount);
             slices = remaining;
             return Tasks.repeatWhileTrue(
                     () -> turns.submitTask(() -> runTurn(remaining)).thenApply(_ -> remaining.hasRemainingSteps()));
@@ -183,12 +184,8 @@ final class KeyIndexPass {
         ByteBuf bytes = step.bytes();
         if (range == null || bytes == null) {
             return CompletableFuture.completedFuture(null);
-        } else if (state.keyCount() > KeyIndex.MAX_KEY_COUNT) {
-            throw new TierstreamException(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "stream='%s' has keyCount=%d in one container, and the index of latest events is limited to %d"
-                            .formatted(step.segment().getStream().name(), state.keyCount(), KeyIndex.MAX_KEY_COUNT));
         }
+        checkKeyCount(step.segment());
         long segmentId = step.segment().getId();
         return context.bucket()
                 .runOnWorker(() -> Optional.ofNullable(
@@ -196,6 +193,15 @@ final class KeyIndexPass {
                 .thenCompose(nextKey -> nextKey.isEmpty()
                         ? CompletableFuture.completedFuture(null)
                         : commitBatch().thenCompose(_ -> addKeys(step, nextKey.get(), maxBytes)));
+    }
+
+    private void checkKeyCount(Segment segment) {
+        if (state.keyCount() > KeyIndex.MAX_KEY_COUNT) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "stream='%s' has keyCount=%d in one container, and the index of latest events is limited to %d"
+                            .formatted(segment.getStream().name(), state.keyCount(), KeyIndex.MAX_KEY_COUNT));
+        }
     }
 
     private CompletableFuture<Void> commitBatch() {

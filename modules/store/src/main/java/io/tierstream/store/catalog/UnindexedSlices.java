@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class UnindexedSlices {
     private final CatalogContext context;
     private final Catalog catalog;
     private final long streamId;
+    private final Consumer<Segment> readCheck;
     private final Deque<SegmentCursor> cursors = new ArrayDeque<>();
     private final Deque<Step> plannedSteps = new ArrayDeque<>();
 
@@ -51,12 +53,18 @@ final class UnindexedSlices {
     /** {@code endOffset} is -1 until the segment has been loaded. It then stays, so that a pass ends under load. */
     private record SegmentCursor(long segmentId, long offset, long endOffset) {}
 
-    /** {@code offsets} has the progress by segment id. */
+    /** {@code offsets} has the progress by segment id. {@code readCheck} can refuse the slices of a segment by throwing. */
     UnindexedSlices(
-            CatalogContext context, Catalog catalog, long streamId, List<Long> segmentIds, Map<Long, Long> offsets) {
+            CatalogContext context,
+            Catalog catalog,
+            long streamId,
+            List<Long> segmentIds,
+            Map<Long, Long> offsets,
+            Consumer<Segment> readCheck) {
         this.context = context;
         this.catalog = catalog;
         this.streamId = streamId;
+        this.readCheck = readCheck;
         for (long segmentId : segmentIds) {
             long offset = offsets.getOrDefault(segmentId, 0L);
             if (offset != KeyProgress.COMPLETE) {
@@ -112,6 +120,9 @@ final class UnindexedSlices {
     }
 
     private void addSteps(Segment segment, long offset, long endOffset, List<Slice> slices) {
+        if (!slices.isEmpty()) {
+            readCheck.accept(segment);
+        }
         slices.forEach(slice -> plannedSteps.add(new Step(segment, slice.getEndOffset(), slice, null, null)));
         long nextOffset = slices.isEmpty() ? endOffset : slices.getLast().getEndOffset();
         if (nextOffset < endOffset) {
