@@ -7,10 +7,18 @@ import io.tierstream.client.WriterOptions;
 import io.tierstream.client.writer.StreamWriter;
 import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.protocol.event.EventRecord;
+import io.tierstream.protocol.message.Message.Request;
+import io.tierstream.protocol.message.SegmentMessage.ActivateSegment;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.Handoff;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.runtime.Service;
+import io.tierstream.testkit.Latency;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +53,29 @@ class WideSplitTest {
         appendWithManyWriters("", "a", "b");
 
         assertThat(splitStream(BOUNDARIES)).isEqualTo(2001);
+    }
+
+    /** Within one round trip, no container has answered an activation yet. */
+    @Test
+    void boundsTheWriterEntriesInFlightToAContainer() {
+        appendWithManyWriters("", "a", "z");
+        cluster.world.getNetwork().setLatency(Latency.between(Duration.ofMillis(24), Duration.ofMillis(25)));
+        Map<Service, Long> firstNanos = new HashMap<>();
+        Map<Service, Long> bytesInFlight = new HashMap<>();
+        cluster.world.getNetwork().addObserver((_, _, service, message) -> {
+            long nowNanos = cluster.writerClient.getLoop().getNanos();
+            if (message instanceof Request request
+                    && request.body() instanceof ActivateSegment activation
+                    && nowNanos - firstNanos.computeIfAbsent(service, _ -> nowNanos) < 45_000_000) {
+                activation.handoffs().stream()
+                        .flatMap(handoff -> handoff.writerEntries().stream())
+                        .forEach(entry -> bytesInFlight.merge(service, (long) entry.estimateBytes(), Long::sum));
+            }
+        });
+
+        assertThat(splitStream(BOUNDARIES.subList(0, 300))).isEqualTo(301);
+
+        assertThat(Collections.max(bytesInFlight.values())).isLessThan(5L * Handoff.PAGE_BYTES);
     }
 
     /** Returns the new number of segments. */

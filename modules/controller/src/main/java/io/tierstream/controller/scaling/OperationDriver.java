@@ -29,7 +29,10 @@ import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterEntry;
 import io.tierstream.protocol.rpc.ContainerClient;
 import io.tierstream.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +65,9 @@ public final class OperationDriver {
 
     private static final long ACTIVATION_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
+    /** Further activations of an operation in a container wait while the running ones have this many bytes of writer entries. */
+    private static final long MAX_RUNNING_ENTRY_BYTES = 4L * Handoff.PAGE_BYTES;
+
     private final EventLoop loop;
     private final MetadataState state;
     private final ContainerClient containers;
@@ -69,6 +75,49 @@ public final class OperationDriver {
     private final Set<Command.FinishPhase> runningPhases = new HashSet<>();
 
     private record Step(int containerId, Message request) {}
+
+    private record Activation(SegmentInfo successor, List<Handoff> parentHandoffs) {}
+
+    /** One operation's activations in one container. Each successor can inherit every writer entry, so its steps are built when it starts. */
+    private final class ActivationQueue {
+        private final Operation operation;
+        private final List<WriterEntry> rebuiltEntries;
+        private final Deque<Runnable> waitingActivations = new ArrayDeque<>();
+        private long runningBytes;
+
+        ActivationQueue(Operation operation, List<WriterEntry> rebuiltEntries) {
+            this.operation = operation;
+            this.rebuiltEntries = rebuiltEntries;
+        }
+
+        void addActivation(Activation activation, Consumer<Success> callback) {
+            waitingActivations.add(() -> startActivation(activation, callback));
+            startWaitingActivations();
+        }
+
+        private void startWaitingActivations() {
+            while (runningBytes < MAX_RUNNING_ENTRY_BYTES && !waitingActivations.isEmpty()) {
+                waitingActivations.remove().run();
+            }
+        }
+
+        private void startActivation(Activation activation, Consumer<Success> callback) {
+            KeyRange range = activation.successor.range();
+            List<Handoff> handoffs = new ArrayList<>();
+            activation.parentHandoffs.forEach(handoff -> handoffs.add(filterHandoff(handoff, range)));
+            handoffs.set(0, addOverlappingEntries(handoffs.getFirst(), rebuiltEntries, range));
+            long byteCount = handoffs.stream()
+                    .flatMap(handoff -> handoff.writerEntries().stream())
+                    .mapToLong(WriterEntry::estimateBytes)
+                    .sum();
+            runningBytes += byteCount;
+            runInOrder(operation, getActivationSteps(activation.successor, handoffs), success -> {
+                runningBytes -= byteCount;
+                callback.accept(success);
+                startWaitingActivations();
+            });
+        }
+    }
 
     /** {@code onConfirmed} receives the command that records a finished phase. */
     public OperationDriver(
@@ -251,27 +300,30 @@ public final class OperationDriver {
     private void activateSuccessors(
             Operation operation, List<Handoff> parentHandoffs, List<WriterEntry> rebuiltEntries) {
         List<SegmentInfo> parents = operation.parents();
-        List<List<Step>> stepsBySuccessor = new ArrayList<>();
+        List<SegmentInfo> successors = operation.successors();
+        Map<Integer, ActivationQueue> queuesByContainer = new HashMap<>();
+        List<Activation> activations = new ArrayList<>();
         int firstParentIndex = 0;
-        for (SegmentInfo successor : operation.successors()) {
-            KeyRange range = successor.range();
-            while (!parents.get(firstParentIndex).range().overlaps(range)) {
+        for (SegmentInfo successor : successors) {
+            while (!parents.get(firstParentIndex).range().overlaps(successor.range())) {
                 firstParentIndex++;
             }
-            List<Handoff> handoffs = new ArrayList<>();
-            for (int index = firstParentIndex;
-                    index < parents.size() && parents.get(index).range().overlaps(range);
-                    index++) {
-                handoffs.add(filterHandoff(parentHandoffs.get(index), range));
+            int endIndex = firstParentIndex;
+            while (endIndex < parents.size() && parents.get(endIndex).range().overlaps(successor.range())) {
+                endIndex++;
             }
-            handoffs.set(0, addOverlappingEntries(handoffs.getFirst(), rebuiltEntries, range));
-            stepsBySuccessor.add(getActivationSteps(successor, handoffs));
+            activations.add(new Activation(successor, parentHandoffs.subList(firstParentIndex, endIndex)));
         }
-        long intervalNanos = Math.min(ACTIVATION_INTERVAL_NANOS, MAX_ACTIVATION_SPREAD_NANOS / stepsBySuccessor.size());
+        long intervalNanos = Math.min(ACTIVATION_INTERVAL_NANOS, MAX_ACTIVATION_SPREAD_NANOS / successors.size());
         runConcurrently(
-                IntStream.range(0, stepsBySuccessor.size()).boxed().toList(),
+                IntStream.range(0, successors.size()).boxed().toList(),
                 (Integer index, Consumer<Success> callback) -> loop.schedule(
-                        index * intervalNanos, () -> runInOrder(operation, stepsBySuccessor.get(index), callback)),
+                        index * intervalNanos,
+                        () -> queuesByContainer
+                                .computeIfAbsent(
+                                        successors.get(index).containerId(),
+                                        _ -> new ActivationQueue(operation, rebuiltEntries))
+                                .addActivation(activations.get(index), callback)),
                 _ -> finishPhase(operation));
     }
 
