@@ -191,6 +191,11 @@ class EnablingSecurityTest {
                 appendEvents(client, "read", "import/alice", 5);
                 assertThat(openAdmin.describeStream("read").eventCount()).isEqualTo(5);
                 assertThat(countGroupEvents(client, "alice/group")).isEqualTo(2);
+
+                openAdmin.resetGroup("read", "alice/group", GroupStart.Boundary.START);
+                assertThat(countGroupEvents(client, "alice/group")).isEqualTo(5);
+                assertThatThrownBy(() -> openAdmin.resetGroup("read", "alice/new", GroupStart.Boundary.START))
+                        .hasMessageContaining("must consist of");
             }
         }
     }

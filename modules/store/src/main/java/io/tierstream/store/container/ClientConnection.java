@@ -2,6 +2,7 @@ package io.tierstream.store.container;
 
 import io.tierstream.protocol.message.AppendMessage;
 import io.tierstream.protocol.message.GroupMessage.CreateGroup;
+import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.GroupMessage.MemberMessage;
 import io.tierstream.protocol.message.GroupMessage.ResetGroup;
 import io.tierstream.protocol.message.Message;
@@ -179,9 +180,12 @@ final class ClientConnection implements ConnectionHandler, StreamResolver {
                 }
             }
             case Request(long requestId, Message body)
-            when !guarded && getStartedGroupName(body).indexOf(TokenInfo.OWNER_SEPARATOR) >= 0 -> {
-                // Only an access guard may start a group in a principal's namespace.
-                String reason = "group name='%s' must consist of [A-Za-z0-9._-]".formatted(getStartedGroupName(body));
+            when !guarded
+                    && findStartedGroup(body) instanceof GroupKey group
+                    && group.name().indexOf(TokenInfo.OWNER_SEPARATOR) >= 0
+                    && !target.hasGroup(group) -> {
+                // Only an access guard may create a group in a principal's namespace.
+                String reason = "group name='%s' must consist of [A-Za-z0-9._-]".formatted(group.name());
                 connection.send(new Response(requestId, new Failure(ErrorCode.INVALID_ARGUMENT, reason)));
             }
             case Request request -> target.handleRequest(connection, request);
@@ -192,11 +196,11 @@ final class ClientConnection implements ConnectionHandler, StreamResolver {
         }
     }
 
-    private static String getStartedGroupName(Message request) {
+    private static @Nullable GroupKey findStartedGroup(Message request) {
         return switch (request) {
-            case CreateGroup create -> create.group().name();
-            case ResetGroup reset -> reset.group().name();
-            default -> "";
+            case CreateGroup create -> create.group();
+            case ResetGroup reset -> reset.group();
+            default -> null;
         };
     }
 }

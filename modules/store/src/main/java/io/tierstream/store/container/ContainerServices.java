@@ -3,6 +3,7 @@ package io.tierstream.store.container;
 import io.tierstream.protocol.message.FenceMessage;
 import io.tierstream.protocol.message.FingerprintMessage;
 import io.tierstream.protocol.message.GroupMessage.DeleteGroup;
+import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.GroupMessage.GroupRequest;
 import io.tierstream.protocol.message.GroupMessage.ListGroups;
 import io.tierstream.protocol.message.GroupMessage.MemberMessage;
@@ -379,6 +380,10 @@ final class ContainerServices {
         } catch (TierstreamException exception) {
             sender.accept(Failure.of(exception));
         }
+    }
+
+    boolean hasGroup(GroupKey group) {
+        return groupService.hasGroup(group);
     }
 
     CommitProbe getCommitProbe() {

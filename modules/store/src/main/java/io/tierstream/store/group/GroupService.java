@@ -166,6 +166,10 @@ public final class GroupService {
         }
     }
 
+    public boolean hasGroup(GroupKey group) {
+        return catalog.findGroup(group) != null;
+    }
+
     /** Forgets a closed connection. Its member expires unless it soon attaches again. */
     public void removeConnection(Connection connection) {
         Attachment attachment = attachments.remove(connection);
