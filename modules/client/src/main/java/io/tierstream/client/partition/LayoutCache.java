@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
+import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.rpc.ControllerClient;
 import io.tierstream.protocol.runtime.Timer;
 import java.util.LinkedHashMap;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * its event loop.
  */
 public final class LayoutCache {
+    /** See {@link #getFreshLayout}. */
+    public static final long MAX_FRESH_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_ENTRY_COUNT = 10_000;
 
@@ -33,6 +38,14 @@ public final class LayoutCache {
         CompletableFuture<Layout> request;
 
         long answerNanos;
+
+        /** When the last request began, and the one that returned {@code layout}. */
+        long requestNanos;
+
+        long layoutRequestNanos;
+
+        /** Whether the last request has failed or been slow. */
+        boolean delayed;
 
         /** Whether {@code request} has had an answer that is older than {@code layout}. */
         boolean awaitingQuorum;
@@ -74,6 +87,31 @@ public final class LayoutCache {
         return result.whenComplete((layout, error) -> timer.cancel());
     }
 
+    /**
+     * Like {@link #getLayout}, but waits briefly if the cached layout is older than {@link #MAX_FRESH_AGE_NANOS}, and then fails with
+     * {@code TIMEOUT}. While the controller does not answer, only the first calls wait.
+     */
+    public CompletableFuture<Layout> getFreshLayout(String name) {
+        Entry entry = entries.get(name);
+        long nowNanos = cluster.getLoop().getNanos();
+        boolean delayed = entry != null
+                && (entry.delayed
+                        || (entry.request != null && nowNanos - entry.requestNanos >= REFRESH_INTERVAL_NANOS));
+        if (entry != null
+                && entry.layout != null
+                && (delayed || nowNanos - entry.layoutRequestNanos < MAX_FRESH_AGE_NANOS)) {
+            return getLayout(name);
+        }
+        CompletableFuture<Layout> result = fetchLayout(name).copy();
+        Timer timer = cluster.getLoop()
+                .schedule(
+                        delayed ? 0 : REFRESH_INTERVAL_NANOS,
+                        () -> result.completeExceptionally(new TierstreamException(
+                                ErrorCode.TIMEOUT,
+                                "the controller has not sent the layout of stream='%s'".formatted(name))));
+        return result.whenComplete((layout, error) -> timer.cancel());
+    }
+
     /** Asks the controller, unless a request is already running. */
     public CompletableFuture<Layout> fetchLayout(String name) {
         Entry entry = entries.computeIfAbsent(name, unused -> new Entry());
@@ -81,14 +119,18 @@ public final class LayoutCache {
             entries.remove(entries.keySet().iterator().next());
         }
         if (entry.request == null) {
+            entry.requestNanos = cluster.getLoop().getNanos();
             entry.request = cluster.fetchLayout(name, false)
                     .thenCompose(answer -> confirmIfOlder(answer, entry))
                     .whenComplete((layout, error) -> {
                         entry.request = null;
                         entry.awaitingQuorum = false;
                         entry.answerNanos = cluster.getLoop().getNanos();
+                        entry.delayed =
+                                error != null || entry.answerNanos - entry.requestNanos >= REFRESH_INTERVAL_NANOS;
                         if (error == null) {
                             entry.layout = layout;
+                            entry.layoutRequestNanos = entry.requestNanos;
                         } else if (!Failures.unwrapError(error).isRetryable()) {
                             entries.remove(name, entry);
                         }

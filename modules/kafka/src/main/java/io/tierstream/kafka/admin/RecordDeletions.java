@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.partition.LayoutCache;
 import io.tierstream.kafka.context.KafkaErrors;
 import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.kafka.fetch.OffsetQueries;
@@ -39,7 +40,7 @@ public record RecordDeletions(TokenContext context) {
                 });
     }
 
-    private static CompletableFuture<DeleteRecordsTopicResult> deleteFromTopic(
+    private CompletableFuture<DeleteRecordsTopicResult> deleteFromTopic(
             DeleteRecordsTopic topic, AdminOperations admin, OffsetQueries queries) {
         CompletableFuture<Layout> layout = admin.getLayout(topic.name());
         List<CompletableFuture<Deletion>> deletions = topic.partitions().stream()
@@ -50,8 +51,9 @@ public record RecordDeletions(TokenContext context) {
                         .filter(deletion -> !deletion.isCompletedExceptionally())
                         .map(CompletableFuture::join)
                         .toList())
-                .thenCompose(valid -> layout.thenCompose(current ->
-                        valid.isEmpty() ? completedFuture(current) : admin.deleteRecords(current.stream(), valid)));
+                .thenCompose(valid -> layout.thenCompose(current -> valid.isEmpty()
+                        ? completedFuture(current)
+                        : admin.deleteRecords(current.stream(), valid).thenCompose(this::awaitCacheExpiry)));
         return Futures.collectResults(IntStream.range(0, deletions.size())
                         .mapToObj(index -> describeDeletion(
                                 topic.partitions().get(index).partitionIndex(),
@@ -62,6 +64,13 @@ public record RecordDeletions(TokenContext context) {
                     result.partitions().addAll(results);
                     return result;
                 });
+    }
+
+    /** Running consumers learn of a deletion from their nodes' cached layouts. */
+    private CompletableFuture<Layout> awaitCacheExpiry(Layout changed) {
+        var result = new CompletableFuture<Layout>();
+        context.getCluster().getLoop().schedule(LayoutCache.MAX_FRESH_AGE_NANOS, () -> result.complete(changed));
+        return result;
     }
 
     private static CompletableFuture<Deletion> planDeletion(

@@ -201,7 +201,7 @@ public final class FetchSession implements CursorOwner {
             if (item.cursor.error != null) {
                 return true;
             }
-            byteCount += item.cursor.getBufferedBytes();
+            byteCount += item.cursor.deletionCheckCount > 0 ? 0 : item.cursor.getBufferedBytes();
         }
         return byteCount >= Math.min(request.minBytes(), MAX_RESPONSE_BYTES / 16);
     }

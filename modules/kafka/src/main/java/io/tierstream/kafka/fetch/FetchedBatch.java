@@ -78,8 +78,9 @@ public final class FetchedBatch implements BaseRecords {
         throw new UnsupportedOperationException("a FetchedBatch is written by a FrameWriter");
     }
 
+    /** Kafka has no times before 1970, and its tools fail on any negative timestamp but that for none. */
     static long getTimestamp(Event event) {
-        return Math.floorDiv(event.getTimestampMicros(), 1000);
+        return Math.max(Math.floorDiv(event.getTimestampMicros(), 1000), RecordBatch.NO_TIMESTAMP);
     }
 
     private void writeBatch(ByteBuffer output) {

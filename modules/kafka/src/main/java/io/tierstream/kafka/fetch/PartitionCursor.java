@@ -5,6 +5,7 @@ import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.topic.EventLeases;
 import io.tierstream.kafka.context.ClientKind;
 import io.tierstream.kafka.context.LeaderEpochs;
+import io.tierstream.protocol.model.StreamInfo;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -54,6 +55,14 @@ final class PartitionCursor {
     long startOffset = -1;
 
     long startOffsetNanos;
+
+    /** The settings whose deletions have been checked; null while the position is being located. */
+    @Nullable
+    StreamInfo stream;
+
+    /** The number of running checks for deletions, during which no record is sent. */
+    int deletionCheckCount;
+
     boolean refreshing;
     long requestNanos;
 
@@ -135,6 +144,9 @@ final class PartitionCursor {
 
     /** Removes events for a batch of at most {@code maxBytes}, or with {@code atLeastOne} a single larger event. */
     BaseRecords takeRecords(int maxBytes, boolean atLeastOne, ClientKind clientKind) {
+        if (deletionCheckCount > 0) {
+            return MemoryRecords.EMPTY;
+        }
         if (buffer.isEmpty()) {
             return isAtFinalGap() ? takeSkippedOffsets(clientKind) : MemoryRecords.EMPTY;
         }

@@ -8,6 +8,7 @@ import io.tierstream.kafka.context.KafkaErrors;
 import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -83,6 +85,7 @@ final class PartitionReader {
             locateCursor(partition, cursor);
         }
         cursor.requestNanos = loop.getNanos();
+        checkDeletions(partition, cursor);
         refreshWatermark(cursor);
         refreshStartOffset(partition, cursor);
         return cursor;
@@ -110,6 +113,35 @@ final class PartitionReader {
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::dropCursor);
+    }
+
+    /** If DeleteRecords has passed the cursor, its consumer fetches again, and the offset is located anew. */
+    private void checkDeletions(TopicPartition partition, PartitionCursor cursor) {
+        StreamInfo checked = cursor.stream;
+        if (checked == null) {
+            return;
+        }
+        CompletableFuture<Layout> layout = context.getLayouts().getFreshLayout(partition.topic());
+        boolean waiting = !layout.isDone();
+        cursor.deletionCheckCount++;
+        var _ = layout.whenComplete((latest, error) -> {
+            cursor.deletionCheckCount--;
+            if (error == null
+                    && latest.stream().streamId() == checked.streamId()
+                    && latest.stream().configVersion() > checked.configVersion()) {
+                cursor.stream = latest.stream();
+                Topic topic = latest.stream().getTopic();
+                int firstIndex =
+                        topic.findPartition(latest.stream().getTopicKeys().start());
+                if (topic.getStartOffset(firstIndex + partition.partition()) > cursor.getNextOffset()) {
+                    cursor.discardEvents();
+                    failCursor(cursor, Errors.NOT_LEADER_OR_FOLLOWER.exception("the next records have been deleted"));
+                }
+            }
+            if (waiting) {
+                changeListener.run();
+            }
+        });
     }
 
     private void refreshWatermark(PartitionCursor cursor) {
@@ -169,6 +201,7 @@ final class PartitionReader {
                         return;
                     }
                     cursor.confirmWatermark(found.location().endOffset(), loop.getNanos());
+                    cursor.stream = found.layout().stream();
                     if (isStartingAtZero(found.layout())) {
                         cursor.startOffset = 0;
                     }

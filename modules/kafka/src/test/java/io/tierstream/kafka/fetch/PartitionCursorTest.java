@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.Event;
 import io.tierstream.kafka.context.ClientKind;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,19 @@ class PartitionCursorTest {
         assertThat(records.firstBatch().isControlBatch()).isTrue();
         assertThat(records.records()).extracting(Record::offset).containsExactly(99L);
         assertThat(cursor.getNextOffset()).isEqualTo(100);
+    }
+
+    @Test
+    void sendsNoTimestampForAnEventTimeBefore1970() {
+        cursor.addEvent(5, new Event(null, null, List.of(), -62_135_596_800_000_000L, 0, 1, 5));
+        cursor.addEvent(6, new Event(null, null, List.of(), 7000, 0, 1, 6));
+
+        BaseRecords records = cursor.takeRecords(1 << 20, true, ClientKind.JAVA);
+        ByteBuffer buffer = ByteBuffer.allocate(records.sizeInBytes());
+        new FetchedBatch.FrameWriter(buffer).writeRecords(records);
+        assertThat(MemoryRecords.readableRecords(buffer.flip()).records())
+                .extracting(Record::timestamp)
+                .containsExactly(-1L, 7L);
     }
 
     @Test
