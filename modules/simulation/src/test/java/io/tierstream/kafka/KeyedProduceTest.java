@@ -10,6 +10,7 @@ import io.tierstream.kafka.produce.SequenceGaps;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -168,6 +169,26 @@ class KeyedProduceTest {
                 .as("the answer in the next epoch")
                 .isEqualTo(Errors.NONE);
         assertThat(listeners.readValues()).containsExactlyInAnyOrder(0, 2, 3, 4);
+    }
+
+    /** Only some clients take {@code DUPLICATE_SEQUENCE_NUMBER} as a success. */
+    @Test
+    @ExpectedFailure(bug = "stored-batch-behind-gap-gets-error", message = "the answer to a stored batch")
+    void answersNoStoredBatchWithAnError() {
+        listeners.awaitResult(listeners.sendBatch(0, 0, 0, List.of(0)));
+        var pipeline = new ProducePipeline(new SplittableRandom(1));
+        pipeline.close();
+        List.of(1, 2).forEach(sequence -> {
+            var _ = listeners.sendRequest(
+                    0, pipeline, listeners.createProduceRequest(0, 0, sequence, List.of(sequence)));
+        });
+        listeners.world.runFor(Duration.ofSeconds(1));
+
+        Errors answer = repeatBatch(0, 2, List.of(2)).getLast();
+
+        assertThat(answer)
+                .as("the answer to a stored batch, or to a refused one")
+                .isEqualTo(listeners.readValues().contains(2) ? Errors.NONE : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
     }
 
     /** Sends a batch of epoch 0 until a gap before it counts as permanent. */

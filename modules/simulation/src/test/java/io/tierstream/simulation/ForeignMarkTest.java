@@ -1,20 +1,25 @@
 package io.tierstream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.RetentionMessage.SaveLineageMark;
 import io.tierstream.protocol.model.Bytes;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.runtime.Completions;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -54,6 +59,21 @@ class ForeignMarkTest {
 
         assertThat(scenario.readEvents(STREAM_NAME)).hasSize(LATER_EVENT_COUNT / 2);
         assertThat(fetchLayout(true).segments()).isNotEqualTo(firstSegments);
+    }
+
+    @Test
+    void cutBeforeExpiredEventsFails() {
+        Instant markTime = createHistory(Difference.EARLIER_TIME);
+        var cut = GroupStart.Cut.ofLayout(fetchLayout(true), toMicros(markTime) + 1);
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+        for (int count = 0; count < 2; count++) { // The second search for a mark follows the removal of the slices.
+            scenario.awaitResult(scenario.getAdmin().truncateStream(STREAM_NAME, scenario.getWallTime()));
+            scenario.world.runFor(Duration.ofSeconds(20));
+        }
+
+        assertThat(catchThrowable(() -> scenario.readEvents(STREAM_NAME, ReaderOptions.DEFAULT.withFromCut(cut))))
+                .as("the read from the cut")
+                .matches(failure -> failure != null && Completions.hasCode(failure, ErrorCode.DATA_EXPIRED));
     }
 
     /** Returns the time of the foreign mark. One append follows it by 1 s, and one by more than 10 s. */

@@ -18,6 +18,7 @@ import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.config.StoreConfig;
 import io.tierstream.store.log.Format3StoredLog;
 import io.tierstream.store.offline.JournalTiering;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -113,6 +115,24 @@ class ReplacedOwnerJournalTest {
         writerProcess.kill();
 
         restoreFromSurvivor(UnaryOperator.identity());
+    }
+
+    /** A group or cut that was past the lost event skips the one that has its position. */
+    @Test
+    @ExpectedFailure(bug = "unacknowledged-event-takes-lost-position", message = "the restored events")
+    void givesThePositionOfALostEventToNoOtherEvent() {
+        cutOffOwner(1, 3);
+        appendToSurvivor(1);
+        scenario.world.runFor(FAILOVER_TIME);
+        writerProcess.kill();
+        scenario.appendEvents(STREAM_NAME);
+        List<String> acknowledged = describeEvents(scenario.readEvents(STREAM_NAME));
+
+        restoreFromSurvivor(UnaryOperator.identity());
+
+        assertThat(describeEvents(scenario.readEvents(STREAM_NAME)))
+                .as("the restored events")
+                .isSubsetOf(acknowledged);
     }
 
     private void cutOffOwner(long seed, int nodeCount) {

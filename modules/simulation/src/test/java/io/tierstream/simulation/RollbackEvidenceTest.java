@@ -106,6 +106,23 @@ class RollbackEvidenceTest {
         assertListIsCurrentOrRefused(listStreamsOfOldLog(Duration.ZERO));
     }
 
+    @Test
+    void oldLogListsNoStreamsIfEveryNodeSavesItsPositionSlowly() {
+        cluster.getNodes().forEach(node -> node.setPositionSaveDelay(Duration.ofSeconds(2)));
+
+        assertListIsCurrentOrRefused(listStreamsOfOldLog(Duration.ZERO));
+    }
+
+    @Test
+    void changesAreConfirmedWhileAMinorityCannotSaveItsPosition() {
+        cluster.getNodes().subList(0, 3).forEach(node -> node.setPositionSaveDelay(Duration.ofDays(1)));
+
+        scenario.createStream("earlier", 1);
+        scenario.createStream(STREAM_NAME, 1);
+
+        assertThat(scenario.listStreams()).containsExactly("earlier", STREAM_NAME);
+    }
+
     /** The journal of the changed container's owner is unreachable for {@code journalDelay} after the start. */
     private CompletableFuture<List<StreamInfo>> listStreamsOfOldCopies(Duration journalDelay) {
         scenario.world.getNetwork().blockService(rollBackAllDirectories(), Service.JOURNAL);

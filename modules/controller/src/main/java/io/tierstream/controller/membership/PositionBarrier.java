@@ -38,7 +38,10 @@ import org.jspecify.annotations.Nullable;
  * meanwhile share the next. Confined to its event loop.
  */
 public final class PositionBarrier {
-    /** A node that needs longer is not awaited again until it has answered, so a hung disk delays one round. */
+    /**
+     * After this time, a majority of the live nodes suffices. A node that needs longer is not awaited again until it has answered, so
+     * a hung disk delays one round.
+     */
     private static final long SAVE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final EventLoop loop;
@@ -46,8 +49,10 @@ public final class PositionBarrier {
     private final FailureDetector detector;
     private final Map<Connection, StatePosition> unansweredPositions = new HashMap<>();
     private final Set<Connection> awaitedConnections = new HashSet<>();
+    private final Set<Connection> savedConnections = new HashSet<>();
     private final List<Confirmation> round = new ArrayList<>();
     private final List<Confirmation> queue = new ArrayList<>();
+    private @Nullable StatePosition roundPosition;
     private @Nullable Timer roundTimer;
 
     private record Confirmation(Consumer<Message> reply, Message result) {}
@@ -77,15 +82,17 @@ public final class PositionBarrier {
 
     public void recordSave(Connection connection, StatePosition position) {
         if (position.equals(unansweredPositions.get(connection))) {
+            if (position.equals(roundPosition)) {
+                savedConnections.add(connection);
+            }
             removeConnection(connection);
         }
     }
 
     public void removeConnection(Connection connection) {
         unansweredPositions.remove(connection);
-        if (awaitedConnections.remove(connection) && awaitedConnections.isEmpty()) {
-            finishRound();
-        }
+        awaitedConnections.remove(connection);
+        tryFinishRound();
     }
 
     /** Ends a leadership. The clients repeat their requests on the next leader. */
@@ -99,24 +106,55 @@ public final class PositionBarrier {
     private void startRound() {
         round.addAll(queue);
         queue.clear();
-        StatePosition position = state.getLeaderships().getPosition();
-        for (NodeSession session :
-                detector.selectWitnessSessions(state.getView()).values()) {
-            if (position != null
-                    && !session.heartbeat.clusterId().isEmpty()
-                    && unansweredPositions.putIfAbsent(session.connection, position) == null) {
-                awaitedConnections.add(session.connection);
-                session.connection.send(new SavePosition(position));
-            }
-        }
-        roundTimer = loop.schedule(awaitedConnections.isEmpty() ? 0 : SAVE_TIMEOUT_NANOS, this::finishRound);
+        roundPosition = state.getLeaderships().getPosition();
+        awaitedConnections.addAll(requestSaves());
+        roundTimer = loop.schedule(awaitedConnections.isEmpty() ? 0 : SAVE_TIMEOUT_NANOS, this::onRoundTimeout);
     }
 
-    private void finishRound() {
+    /** Returns the connections that it has asked. A node has one request at a time. */
+    private List<Connection> requestSaves() {
+        StatePosition position = roundPosition;
+        List<Connection> asked = new ArrayList<>();
+        for (Connection connection : listWitnesses()) {
+            if (position != null
+                    && !savedConnections.contains(connection)
+                    && unansweredPositions.putIfAbsent(connection, position) == null) {
+                asked.add(connection);
+                connection.send(new SavePosition(position));
+            }
+        }
+        return asked;
+    }
+
+    private List<Connection> listWitnesses() {
+        return detector.selectWitnessSessions(state.getView()).values().stream()
+                .filter(session -> !session.heartbeat.clusterId().isEmpty())
+                .map(session -> session.connection)
+                .toList();
+    }
+
+    private void onRoundTimeout() {
+        awaitedConnections.clear();
+        if (!tryFinishRound()) {
+            requestSaves();
+            roundTimer = loop.schedule(SAVE_TIMEOUT_NANOS, this::onRoundTimeout);
+        }
+    }
+
+    private boolean tryFinishRound() {
+        if (round.isEmpty() || !awaitedConnections.isEmpty()) {
+            return false;
+        }
+        List<Connection> witnesses = roundPosition == null ? List.of() : listWitnesses();
+        if (!witnesses.isEmpty()
+                && witnesses.stream().filter(savedConnections::contains).count() <= witnesses.size() / 2) {
+            return false;
+        }
         endRound().forEach(confirmation -> confirmation.reply.accept(confirmation.result));
-        if (!queue.isEmpty()) {
+        if (!queue.isEmpty() && round.isEmpty()) {
             startRound();
         }
+        return true;
     }
 
     private List<Confirmation> endRound() {
@@ -125,6 +163,8 @@ public final class PositionBarrier {
             roundTimer = null;
         }
         awaitedConnections.clear();
+        savedConnections.clear();
+        roundPosition = null;
         List<Confirmation> ended = new ArrayList<>(round);
         round.clear();
         return ended;

@@ -42,6 +42,7 @@ public final class SimulatedNode {
     private @Nullable Incarnation incarnation;
     private String savedClusterId = "";
     private @Nullable StatePosition savedPosition;
+    private long positionSaveDelayNanos;
     private Duration clockOffset = Duration.ZERO;
     private boolean lost;
     private Consumer<TierstreamException> refusalHandler = cause -> {
@@ -90,6 +91,11 @@ public final class SimulatedNode {
     /** Sets the error of the wall clock with which later processes start. */
     public void setClockOffset(Duration offset) {
         clockOffset = offset;
+    }
+
+    /** Makes each save of the controller's position take {@code delay} longer. */
+    public void setPositionSaveDelay(Duration delay) {
+        positionSaveDelayNanos = delay.toNanos();
     }
 
     /** Sets {@code restore.cluster-id} for later processes. */
@@ -221,7 +227,7 @@ public final class SimulatedNode {
         private void savePosition(long delayNanos, Runnable callback) {
             SimulatedProcess process = getProcess();
             StatePosition position = latestPosition;
-            world.schedule(delayNanos, () -> {
+            world.schedule(delayNanos + positionSaveDelayNanos, () -> {
                 if (process.isAlive()) {
                     if (position != null && position.isAfter(savedPosition)) {
                         savedPosition = position;
