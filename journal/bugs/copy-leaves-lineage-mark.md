@@ -17,3 +17,5 @@ segments in the mark. A seek waits about 5 s for a container that does not answe
 
 **Limit.** The check cannot see slices that have expired. By reading, a saved cut whose from time has expired could pass those events without
 `DATA_EXPIRED`, if the copy's mark has exactly the segments of a later layout of the original. No unexpired event is affected.
+One attempt did not reproduce that: in `ForeignMarkTest.cutBeforeExpiredEventsFails`, the stream starts at the mark's segments, and a cut at its first segments still gets `DATA_EXPIRED`.
+A cut whose filter skips the expired events of some segments was not tried.
