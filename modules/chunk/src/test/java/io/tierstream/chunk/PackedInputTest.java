@@ -55,6 +55,25 @@ class PackedInputTest {
                 .isEqualTo(fixture.createInput().getRecordBytes());
     }
 
+    @Example
+    void dividesAnInputOfPackedValues() {
+        var generator = new JsonGenerator(new Random(1), 0);
+        SliceFixture fixture = SliceFixture.create(501, index -> null, index -> generator.generateValue());
+        List<SliceInput> halves = packValues(fixture, new Bytes[] {trainTemplates(generator)}, index -> 0)
+                .splitInHalves();
+
+        EncodedChunk chunk = SliceFixture.writeInputs(StreamConfig.DEFAULT, halves);
+
+        for (int index = 0; index < 2; index++) {
+            List<StoredEvent> events = fixture.events().subList(250 * index, 250 + 251 * index);
+            assertThat(SliceFixture.decodeEvents(chunk, index)).isEqualTo(events);
+            assertThat(chunk.slices().get(index).recordBytes())
+                    .isEqualTo(events.stream()
+                            .mapToInt(event -> event.encodeRecord().length)
+                            .sum());
+        }
+    }
+
     /** A container validates only the header, so a frame may be undecodable, or decode to fields that no encoder writes. */
     @Property(tries = 40, seed = "3")
     void storesWhatATailReaderGetsForAnyFrameAndDictionary(@ForAll long seed) {
