@@ -31,6 +31,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,8 +70,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private static final int SLOW_PART_BYTES = 64 << 10;
 
     /** The delays before the repeats of a small read that the service has throttled. */
-    private static final List<Duration> THROTTLE_DELAYS =
-            List.of(Duration.ofMillis(10), Duration.ofMillis(30), Duration.ofMillis(60), Duration.ofMillis(100));
+    private static final List<Duration> THROTTLE_DELAYS = Stream.of(10, 30, 60, 100, 200, 400, 800, 1600)
+            .map(Duration::ofMillis)
+            .toList();
 
     private static final int SLOW_DOWN = 503;
 

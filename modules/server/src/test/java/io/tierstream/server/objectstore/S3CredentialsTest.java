@@ -170,12 +170,12 @@ class S3CredentialsTest {
     @Test
     void repeatsAThrottledReadOfAWholeObjectAFewTimes() {
         openStore("access-key-id=id", "secret-access-key=secret");
-        bucketErrors.addAll(Collections.nCopies(4, Map.entry(503, "SlowDown")));
+        bucketErrors.addAll(Collections.nCopies(8, Map.entry(503, "SlowDown")));
         assertThat(store.getObject("owner/0").join().release()).isTrue();
 
-        bucketErrors.addAll(Collections.nCopies(5, Map.entry(503, "SlowDown")));
+        bucketErrors.addAll(Collections.nCopies(9, Map.entry(503, "SlowDown")));
         assertThatThrownBy(store.getObject("owner/0")::join).hasMessageContaining("503");
-        assertThat(requests).hasSize(10);
+        assertThat(requests).hasSize(18);
     }
 
     @Test
