@@ -47,7 +47,7 @@ record PartitionChanges(EventLoop loop, MetadataState state) {
     /** Replies with {@code Success} or the refusal. The state must be current. */
     void checkChange(CheckPartitionChange request, Consumer<Message> reply) {
         StreamState stream = state.getStreams().getStream(request.name(), request.streamId());
-        checkBoundaries(stream, request.boundaries(), reply);
+        checkBoundaries(stream, request.configVersion(), request.boundaries(), reply);
     }
 
     /** Like {@link #checkChange}, but leaves a repeat, and an update of an unknown stream, to the command. */
@@ -60,14 +60,22 @@ record PartitionChanges(EventLoop loop, MetadataState state) {
         } else {
             checkBoundaries(
                     stream,
+                    update.configVersion(),
                     requireNonNull(update.topic())
                             .computeBoundaries(stream.getInfo().config().routing()),
                     reply);
         }
     }
 
-    private void checkBoundaries(StreamState stream, List<Bytes> boundaries, Consumer<Message> reply) {
+    private void checkBoundaries(
+            StreamState stream, long configVersion, List<Bytes> boundaries, Consumer<Message> reply) {
         StreamInfo info = stream.getInfo();
+        if (info.configVersion() != configVersion) {
+            throw new TierstreamException(
+                    ErrorCode.FENCED,
+                    "stream='%s' has configVersion=%d, expected %d"
+                            .formatted(info.name(), info.configVersion(), configVersion));
+        }
         if (info.config().isPartitioned() || boundaries.equals(info.getTopic().boundaries())) {
             reply.accept(new Success());
             return;

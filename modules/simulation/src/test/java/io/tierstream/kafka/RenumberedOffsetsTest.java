@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tierstream.client.StreamUpdate;
+import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.kafka.CommittedOffset;
 import io.tierstream.client.kafka.GroupTables;
 import io.tierstream.client.kafka.TableCodec;
@@ -21,6 +22,7 @@ import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.TableMessage.TableEntry;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.TopicOptions;
@@ -330,6 +332,18 @@ class RenumberedOffsetsTest {
         assertThat(createConsumer(0).readToEnd(0).headMap(endOffset))
                 .as("the records before the stored end offset")
                 .hasSize(30);
+    }
+
+    @Test
+    void partitionsThatWereComputedBeforeAnotherChangeAreComputedAgain() {
+        Layout stale = getLayout();
+        setBoundaries("2", "4", "6");
+        TopicOptions planned = TopicOptions.ofBoundaries(List.of(Bytes.ofUtf8("1"), Bytes.ofUtf8("5")));
+
+        assertThat(Failures.unwrapError(catchThrowable(() ->
+                                listeners.awaitResult(listeners.admin.checkPartitionChange(stale.stream(), planned))))
+                        .getCode())
+                .isEqualTo(ErrorCode.FENCED);
     }
 
     private Layout getLayout() {

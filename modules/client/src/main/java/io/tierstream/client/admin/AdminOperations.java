@@ -160,6 +160,7 @@ public final class AdminOperations {
         var request = new CheckPartitionChange(
                 stream.name(),
                 stream.streamId(),
+                stream.configVersion(),
                 topic.computeBoundaries(stream.config().routing()));
         return cluster.callController(request, Success.class).exceptionally(error -> {
             TierstreamException cause = Failures.unwrapError(error);

@@ -10,11 +10,12 @@ import java.util.List;
 public sealed interface TopicMessage extends Message {
     /**
      * Asks the controller whether it would give a stream the partitions that start at {@code boundaries}. The result is {@code Success},
-     * or the failure that {@code ConfigureStream} would have.
+     * or the failure that {@code ConfigureStream} would have, which is {@code FENCED} unless the stream has {@code configVersion}.
      */
     @Since(5)
     @TypeId(1420)
-    record CheckPartitionChange(String name, long streamId, List<Bytes> boundaries) implements TopicMessage {}
+    record CheckPartitionChange(String name, long streamId, long configVersion, List<Bytes> boundaries)
+            implements TopicMessage {}
 
     /**
      * Asks a Kafka listener who uses a stream or its prefix topics. The result is {@link TopicUsage}.
