@@ -3,9 +3,12 @@ package io.tierstream.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.client.Event;
+import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.latest.LatestReader;
 import io.tierstream.client.partition.LayoutCache;
+import io.tierstream.client.reader.EventBatch;
+import io.tierstream.client.reader.StreamReader;
 import io.tierstream.controller.state.Command;
 import io.tierstream.controller.state.MetadataFormat;
 import io.tierstream.protocol.codec.RecordCodec;
@@ -18,10 +21,14 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.protocol.model.TierstreamException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,10 +46,7 @@ class LatestExpiryTest {
     void omitsAnOverwrittenEventWhoseContainerHasNotAppliedATruncation() {
         scenario.createStream(STREAM_NAME, 1);
         scenario.appendEvents(STREAM_NAME, List.of(KEY));
-        int oldContainerId = findKeySegment().containerId();
-        while (findKeySegment().containerId() == oldContainerId) {
-            scenario.scaleStream(STREAM_NAME);
-        }
+        moveKeyToAnotherContainer();
         scenario.appendEvents(STREAM_NAME, List.of(KEY));
         assertThat(findEvent().orElseThrow().value()).asString().isEqualTo("1");
         long streamId = fetchLayout().stream().streamId();
@@ -65,6 +69,48 @@ class LatestExpiryTest {
         scenario.awaitResult(scenario.getClient().callContainer(containerId, expiry, Success.class));
 
         assertThat(findEvent()).isEmpty();
+    }
+
+    /** Each page has one event, so the reader has the overwritten one before it gets to that key in the other container. */
+    @Test
+    void omitsABufferedOverwrittenEventAfterATruncation() {
+        List<Bytes> keys = Stream.of("b1", "b2", "b3").map(Bytes::ofUtf8).toList();
+        scenario.createStream(STREAM_NAME, 1);
+        scenario.appendEvents(STREAM_NAME, List.of(keys.getLast()));
+        moveKeyToAnotherContainer();
+        scenario.appendEvents(STREAM_NAME, keys);
+        List<EventBatch> batches = new ArrayList<>();
+        var completion = new CompletableFuture<Void>();
+        var listener = new StreamReader.Listener() {
+            @Override
+            public void onEvents(EventBatch batch) {
+                batches.add(batch);
+                if (batches.size() > 1) {
+                    batch.releaseAction().run();
+                }
+            }
+
+            @Override
+            public void onEnd() {
+                completion.complete(null);
+            }
+
+            @Override
+            public void onFailure(TierstreamException error) {
+                completion.completeExceptionally(error);
+            }
+        };
+        scenario.awaitResult(LatestReader.open(
+                scenario.getClient(), layouts, STREAM_NAME, ReaderOptions.DEFAULT.withBufferBytes(1), listener));
+
+        scenario.awaitResult(scenario.getAdmin().truncateStream(STREAM_NAME, scenario.getWallTime()));
+        batches.getFirst().releaseAction().run();
+        scenario.awaitResult(completion);
+
+        assertThat(RestoreScenario.groupByKey(batches.stream()
+                        .flatMap(batch -> batch.events().stream())
+                        .toList()))
+                .containsOnlyKeys("b1");
     }
 
     @ParameterizedTest
@@ -112,6 +158,13 @@ class LatestExpiryTest {
     private void createStream(StreamConfig config) {
         scenario.awaitResult(scenario.getAdmin().createStream(STREAM_NAME, config, List.of()));
         scenario.appendEvents(STREAM_NAME, List.of(KEY));
+    }
+
+    private void moveKeyToAnotherContainer() {
+        int oldContainerId = findKeySegment().containerId();
+        while (findKeySegment().containerId() == oldContainerId) {
+            scenario.scaleStream(STREAM_NAME);
+        }
     }
 
     private void setRetention(long retentionMillis) {
