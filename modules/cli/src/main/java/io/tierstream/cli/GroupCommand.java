@@ -40,7 +40,8 @@ final class GroupCommand {
             throws IOException {
         try (TierstreamClient client = connection.connectClient()) {
             Admin admin = client.getAdmin();
-            GroupReport.printList(admin.listGroups(streamName), admin.describeKafkaGroups(streamName), json);
+            GroupReport.printList(
+                    streamName, admin.listGroups(streamName), admin.describeKafkaGroups(streamName), json);
         }
     }
 

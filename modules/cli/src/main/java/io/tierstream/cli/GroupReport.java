@@ -20,7 +20,8 @@ final class GroupReport {
 
     private GroupReport() {}
 
-    static void printList(List<GroupSummary> groups, List<KafkaGroupDescription> kafkaGroups, boolean json)
+    static void printList(
+            String streamName, List<GroupSummary> groups, List<KafkaGroupDescription> kafkaGroups, boolean json)
             throws IOException {
         if (json) {
             Output.printJson(JsonReports.describeGroups(groups, Map.of(), kafkaGroups));
@@ -32,7 +33,7 @@ final class GroupReport {
         Output.printTable(rows);
         if (!kafkaGroups.isEmpty()) {
             System.out.println();
-            printKafkaSummaries(kafkaGroups);
+            printKafkaSummaries(streamName, kafkaGroups);
         }
     }
 
@@ -41,7 +42,7 @@ final class GroupReport {
             Output.printJson(JsonReports.describeKafkaGroup(group));
             return;
         }
-        printKafkaSummaries(List.of(group));
+        printKafkaSummaries(group.streamName(), List.of(group));
         System.out.println();
         List<List<Object>> rows = new ArrayList<>();
         rows.add(List.of("PARTITION", "COMMITTED OFFSET", "END OFFSET", "LAG"));
@@ -56,7 +57,9 @@ final class GroupReport {
         Output.printTable(rows);
     }
 
-    private static void printKafkaSummaries(List<KafkaGroupDescription> groups) {
+    /** The table has a column for the topic only if a group is that of a prefix topic of {@code streamName}. */
+    private static void printKafkaSummaries(String streamName, List<KafkaGroupDescription> groups) {
+        int columnCount = groups.stream().allMatch(group -> group.streamName().equals(streamName)) ? 3 : 4;
         List<List<Object>> rows = new ArrayList<>();
         rows.add(List.of("KAFKA GROUP", "MEMBERS", "LAG (EVENTS)", "TOPIC"));
         groups.forEach(group -> rows.add(List.of(
@@ -64,6 +67,7 @@ final class GroupReport {
                 group.memberCount(),
                 Objects.toString(group.getLagEventCount(), "unknown"),
                 group.streamName())));
+        rows.replaceAll(row -> row.subList(0, columnCount));
         Output.printTable(rows);
     }
 
