@@ -18,7 +18,7 @@ For 3 s after such a connection has closed, and for 10 s after a listener has st
 | A check in the client | A stream's admin cannot see the groups of other principals. |
 | Counting Metadata requests | `kafka-topics --alter` sends one just before the change. |
 
-**Limit.** A client that has the old count but no such connection is not seen: one that has not sent its first record, has been idle until its connection closed, or is cut off from every node. The manual says to keep clients stopped.
+**Limit.** A producer [without such a connection is not seen](idle-producer-keeps-partition-count.md).
 
 **Tests.** `KafkaRepartitionIT.partitionsChangeOnlyAfterTheKafkaClientsHaveStopped` and the two tests of reset policies there, and `SecuredPartitionChangeTest`.
 

@@ -11,6 +11,7 @@ import io.tierstream.client.StreamUpdate;
 import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.TopicOptions;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -140,6 +141,16 @@ class KafkaRepartitionIT {
         assertThat(after.activeSegments()).isEqualTo(before.activeSegments());
 
         assertThat(addPartition("used").stream().countPartitions()).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "idle-producer-keeps-partition-count", message = "Expecting code to raise a throwable")
+    void producerThatHasOnlyFetchedThePartitionsRefusesTheirChange() {
+        CLUSTER.getClient().getAdmin().createStream("idle");
+        try (var producer = kafka.createProducer(Map.of())) {
+            assertThat(producer.partitionsFor("idle")).hasSize(1);
+            assertThatThrownBy(() -> addPartition("idle")).hasMessageContaining("producer connections");
+        }
     }
 
     private static StreamDescription addPartition(String topic) {

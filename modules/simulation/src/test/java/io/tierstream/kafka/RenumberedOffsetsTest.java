@@ -346,6 +346,17 @@ class RenumberedOffsetsTest {
                 .isEqualTo(ErrorCode.FENCED);
     }
 
+    @Test
+    @ExpectedFailure(bug = "deleted-records-stay-in-native-reads", message = "the values that a native reader gets")
+    void nativeReaderGetsNoDeletedRecord() {
+        appendBatch(8);
+        deleteRecords(0, 3);
+
+        assertThat(listeners.readValues())
+                .as("the values that a native reader gets")
+                .doesNotContain(0, 1, 2);
+    }
+
     private Layout getLayout() {
         return listeners.awaitResult(listeners.admin.getLayout(TOPIC));
     }
