@@ -9,6 +9,8 @@
 **Fix.** The search samples 1,000 records at distances from the end that grow fourfold, until it sees one that was not late. A search that fails leaves its greatest record and its
 next sample for the retry.
 
+A seek by time whose first match DeleteRecords has removed scans from the start offset, and restarted in the same way. It now continues too (`retriesContinueASearchWhoseFirstMatchIsDeleted`).
+
 **Rejected.** Scanning backwards without gaps would read a whole import, whose records are all late, although a partitioned stream can skip it by its slices' event times.
 
 **Tests.** `RangeSearchTest.findsTheGreatestTimestampBeforeLateEventsWithoutReadingTheHistory` and `retriesContinueASearchForTheGreatestTimestamp`. With a slow bucket alone, the second

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tierstream.client.StreamUpdate;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.PrefixTopic;
+import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import io.tierstream.testkit.Latency;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.junit.jupiter.api.Test;
@@ -70,10 +72,29 @@ class RangeSearchTest {
 
     @Test
     void retriesContinueASearchForTheGreatestTimestamp() {
+        appendSlowHistory(index -> index == 1500);
+        assertThatThrownBy(() -> consumer.listOffset(MAX_TIMESTAMP)).isInstanceOf(RetriableException.class);
+
+        assertThat(retryListOffset(MAX_TIMESTAMP, 8)).isEqualTo(1500);
+    }
+
+    @Test
+    void retriesContinueASearchWhoseFirstMatchIsDeleted() {
+        appendSlowHistory(index -> index == 0 || index == 2999);
+        listeners.awaitResult(listeners.admin.deleteRecords(
+                listeners.awaitResult(listeners.admin.getLayout(TOPIC)).stream(),
+                List.of(new Topic.Deletion(0, 1, 0))));
+        assertThatThrownBy(() -> consumer.listOffset(9)).isInstanceOf(RetriableException.class);
+
+        assertThat(retryListOffset(9, 8)).isEqualTo(2999);
+    }
+
+    /** The selected records have the timestamp 9, and the others 1. Reading them all outlasts a request. */
+    private void appendSlowHistory(IntPredicate selector) {
         byte[] keyBytes = new byte[400];
         for (int index = 0; index < 3000; index++) {
             listeners.world.getRandom().nextBytes(keyBytes);
-            appender.appendEvents("0" + HexFormat.of().formatHex(keyBytes), 1, 0, index == 1500 ? 9000 : 1000);
+            appender.appendEvents("0" + HexFormat.of().formatHex(keyBytes), 1, 0, selector.test(index) ? 9000 : 1000);
             if (index % 50 == 49) {
                 appender.flushStream();
             }
@@ -82,9 +103,6 @@ class RangeSearchTest {
                 .world
                 .getNetwork()
                 .limitBandwidth(listeners.processes.getFirst().getAddress(), 60_000);
-        assertThatThrownBy(() -> consumer.listOffset(MAX_TIMESTAMP)).isInstanceOf(RetriableException.class);
-
-        assertThat(retryListOffset(MAX_TIMESTAMP, 8)).isEqualTo(1500);
     }
 
     @Test

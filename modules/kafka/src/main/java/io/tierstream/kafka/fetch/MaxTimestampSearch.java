@@ -5,11 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tierstream.kafka.context.TokenContext;
 import io.tierstream.kafka.fetch.PartitionLog.Match;
 import io.tierstream.protocol.model.StreamInfo;
-import io.tierstream.protocol.model.Topic;
-import java.util.LinkedHashMap;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +19,6 @@ final class MaxTimestampSearch {
     private static final int SAMPLE_RECORD_COUNT = 1_000;
     private static final int DISTANCE_FACTOR = 4;
     private static final int MAX_SCANNED_RECORD_COUNT = 100_000;
-    private static final int MAX_INTERRUPTED_COUNT = 1024;
 
     /** Records that are appended within this time of their timestamps need no further sample. */
     private static final long MAX_USUAL_DELAY_MILLIS = 1_000;
@@ -33,8 +30,6 @@ final class MaxTimestampSearch {
     private final long endOffset;
     private final Progress progress;
 
-    private record Key(String topicName, long streamId, int partition, Topic.Numbering numbering) {}
-
     /** What a search keeps between requests. It holds for any later end. */
     private static final class Progress {
         @Nullable
@@ -45,10 +40,6 @@ final class MaxTimestampSearch {
 
         /** The number of offsets between the next sample's start and the end, or 0 once no further sample is needed. */
         long sampleDistance = SAMPLE_RECORD_COUNT;
-    }
-
-    private static final class InterruptedSearches implements TokenContext.Component {
-        final SequencedMap<Key, Progress> progressByKey = new LinkedHashMap<>();
     }
 
     private MaxTimestampSearch(
@@ -70,24 +61,21 @@ final class MaxTimestampSearch {
 
     static CompletableFuture<Optional<Match>> findRecord(
             TokenContext context, SearchQueue searches, PartitionLog log, StreamInfo stream, int partition) {
-        var key = new Key(
-                stream.name(), stream.streamId(), partition, stream.getTopic().getLastNumbering());
-        SequencedMap<Key, Progress> interrupted =
-                context.getComponent(InterruptedSearches.class, _ -> new InterruptedSearches()).progressByKey;
+        var key = new InterruptedSearches.Key(stream, partition, ListOffsetsRequest.MAX_TIMESTAMP);
+        InterruptedSearches interrupted = InterruptedSearches.of(context);
         return log.findStartOffset()
                 .thenCompose(startOffset -> log.findEndOffset().thenCompose(endOffset -> {
                     var search = new MaxTimestampSearch(
-                            context, searches, log, startOffset, endOffset, interrupted.remove(key));
-                    return search.sampleRecords()
-                            .thenCompose(_ -> search.searchGreaterRecord())
-                            .whenComplete((_, error) -> {
-                                if (error != null) {
-                                    interrupted.putLast(key, search.progress);
-                                    if (interrupted.size() > MAX_INTERRUPTED_COUNT) {
-                                        interrupted.pollFirstEntry();
-                                    }
-                                }
-                            });
+                            context,
+                            searches,
+                            log,
+                            startOffset,
+                            endOffset,
+                            interrupted.removeProgress(key, Progress.class));
+                    return interrupted.keepOnFailure(
+                            key,
+                            search.progress,
+                            search.sampleRecords().thenCompose(_ -> search.searchGreaterRecord()));
                 }));
     }
 

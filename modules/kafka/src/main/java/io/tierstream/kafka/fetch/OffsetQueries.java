@@ -271,17 +271,14 @@ public final class OffsetQueries {
                             searches,
                             log,
                             () -> CompletableFuture.completedFuture(deletion.startOffset()),
-                            false);
+                            layout.stream(),
+                            partition);
         }
         var log = new RangeLog(context, layout, partition, searches);
         return deletion == null
                 ? log
                 : new TrimmedLog(
-                        context,
-                        searches,
-                        log,
-                        () -> log.translateDeletion(deletion),
-                        layout.stream().findOwnPrefixTopic() != null);
+                        context, searches, log, () -> log.translateDeletion(deletion), layout.stream(), partition);
     }
 
     private CompletableFuture<Match> findOffset(Layout layout, int partition, long timestamp) {

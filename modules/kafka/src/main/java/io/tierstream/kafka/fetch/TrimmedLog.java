@@ -3,24 +3,26 @@ package io.tierstream.kafka.fetch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.kafka.context.TokenContext;
+import io.tierstream.protocol.model.StreamInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
  * A {@link PartitionLog} without the records that DeleteRecords has removed.
  *
  * @param startSupplier returns the offset after those records, in their present numbering
- * @param prefixTopic whether the deleted records can all have had other keys, so that a consumer before them has missed none
  */
 record TrimmedLog(
         TokenContext context,
         SearchQueue searches,
         PartitionLog log,
         Supplier<CompletableFuture<Long>> startSupplier,
-        boolean prefixTopic)
+        StreamInfo stream,
+        int partition)
         implements PartitionLog {
     @Override
     public CompletableFuture<Long> findStartOffset() {
@@ -34,12 +36,16 @@ record TrimmedLog(
 
     @Override
     public CompletableFuture<Optional<Match>> findRecord(long timestamp) {
+        var key = new InterruptedSearches.Key(stream, partition, timestamp);
+        AtomicLong scannedOffset = InterruptedSearches.of(context).removeProgress(key, AtomicLong.class);
+        if (scannedOffset != null) {
+            return scanForRecord(key, scannedOffset);
+        }
         return startSupplier
                 .get()
                 .thenCompose(startOffset -> log.findRecord(timestamp)
                         .thenCompose(match -> match.isPresent() && match.get().offset() < startOffset
-                                ? findEndOffset()
-                                        .thenCompose(endOffset -> scanForRecord(timestamp, startOffset, endOffset))
+                                ? scanForRecord(key, new AtomicLong(startOffset))
                                 : completedFuture(match)));
     }
 
@@ -51,7 +57,7 @@ record TrimmedLog(
                         : startSupplier.get().thenApply(startOffset -> Math.max(translated, startOffset)));
     }
 
-    /** An offset that a renumbering has replaced continues at the start, and so does any of a prefix topic. */
+    /** An offset that a renumbering has replaced continues at the start, and so does any of a prefix topic, which may have missed no record. */
     @Override
     public CompletableFuture<Optional<Location>> locateOffset(long offset, boolean checkStart) {
         return startSupplier.get().thenCompose(startOffset -> {
@@ -59,8 +65,9 @@ record TrimmedLog(
                 return log.locateOffset(offset, checkStart);
             }
             return translateOffset(offset)
-                    .thenApply(
-                            translated -> prefixTopic && offset >= 0 ? Math.max(translated, startOffset) : translated)
+                    .thenApply(translated -> stream.findOwnPrefixTopic() != null && offset >= 0
+                            ? Math.max(translated, startOffset)
+                            : translated)
                     .thenCompose(next -> next == offset
                             ? completedFuture(Optional.empty())
                             : log.locateOffset(next, checkStart)
@@ -75,14 +82,27 @@ record TrimmedLog(
         });
     }
 
-    private CompletableFuture<Optional<Match>> scanForRecord(long timestamp, long startOffset, long endOffset) {
+    /** No record before {@code scannedOffset} matches. The scan raises it. */
+    private CompletableFuture<Optional<Match>> scanForRecord(InterruptedSearches.Key key, AtomicLong scannedOffset) {
         List<Match> matches = new ArrayList<>(1);
-        return RecordScan.scanRecords(context, searches, log, startOffset, endOffset, (offset, event) -> {
-                    if (FetchedBatch.getTimestamp(event) >= timestamp) {
-                        matches.add(new Match(offset, FetchedBatch.getTimestamp(event)));
-                    }
-                    return matches.isEmpty();
-                })
+        RecordScan.Visitor visitor = (offset, event) -> {
+            if (FetchedBatch.getTimestamp(event) >= key.timestamp()) {
+                matches.add(new Match(offset, FetchedBatch.getTimestamp(event)));
+            }
+            scannedOffset.set(offset);
+            return matches.isEmpty();
+        };
+        CompletableFuture<Void> scan = findStartOffset()
+                .thenCompose(startOffset -> findEndOffset()
+                        .thenCompose(endOffset -> RecordScan.scanRecords(
+                                context,
+                                searches,
+                                log,
+                                Math.max(startOffset, scannedOffset.get()),
+                                endOffset,
+                                visitor)));
+        return InterruptedSearches.of(context)
+                .keepOnFailure(key, scannedOffset, scan)
                 .thenApply(_ -> matches.stream().findFirst());
     }
 }
