@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The answers to one idempotent producer whose batches reach several listeners. */
@@ -239,18 +240,24 @@ class IdempotentProduceTest {
         assertThat(producerIds).isEmpty();
     }
 
-    /** The listener still has the layout of the deleted stream. */
+    /** The listener still has the layout of the deleted stream, and uses it unless it is older than 2 s. */
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void storesNothingInARecreatedStreamUnderTheDeletedOnesLayout(boolean partitioned) {
+    @CsvSource({
+        "true, 0, UNKNOWN_TOPIC_OR_PARTITION",
+        "false, 0, UNKNOWN_TOPIC_OR_PARTITION",
+        "true, 5, NONE",
+        "false, 5, NONE"
+    })
+    void storesNothingInARecreatedStreamUnderTheDeletedOnesLayout(
+            boolean partitioned, int delaySeconds, Errors firstError) {
         listeners = new SimulatedListeners(1, false);
         listeners.awaitResult(listeners.sendBatch(0, 1, 0, 0, List.of(1)));
         listeners.awaitResult(listeners.admin.deleteStream(TOPIC));
         listeners.awaitResult(listeners.admin.createStream(
                 TOPIC, partitioned ? StreamConfig.DEFAULT.withPartitions(4) : StreamConfig.DEFAULT, List.of()));
-        listeners.world.runFor(Duration.ofSeconds(5));
+        listeners.world.runFor(Duration.ofSeconds(delaySeconds));
 
-        assertThat(produceValues(0, 0, 8)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        assertThat(produceValues(0, 0, 8)).isEqualTo(firstError);
         assertThat(produceValues(0, 0, 8)).isEqualTo(NONE);
         assertThat(listeners.readValues()).containsExactly(8);
     }

@@ -47,6 +47,26 @@ class UnsequencedProduceTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void storesTheFirstBatchOfANewConnectionInARecreatedTopic(boolean partitioned) {
+        listeners = new SimulatedListeners(1, partitioned);
+        listeners.awaitResult(sendValues(0, List.of(-1)));
+        var config = listeners.awaitResult(listeners.admin.getLayout(SimulatedListeners.TOPIC)).stream()
+                .config();
+        listeners.awaitResult(listeners.admin.deleteStream(SimulatedListeners.TOPIC));
+        listeners.awaitResult(listeners.admin.createStream(SimulatedListeners.TOPIC, config, List.of()));
+        listeners.world.runFor(Duration.ofSeconds(10));
+
+        PartitionProduceResponse response = listeners.awaitResult(listeners.sendRequest(
+                0,
+                new ProducePipeline(new SplittableRandom(7)),
+                listeners.createProduceRequest(-1, -1, -1, List.of(0))));
+
+        assertThat(response.errorCode()).isZero();
+        assertThat(listeners.readValues()).containsExactly(0);
+    }
+
     /** Five batches fill the window, so the values 5 to 8 are concatenated. The connections of 5 and 7 close in turn. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

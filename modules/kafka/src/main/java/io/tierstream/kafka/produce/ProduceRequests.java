@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.client.cluster.Futures;
+import io.tierstream.client.partition.LayoutCache;
 import io.tierstream.client.partition.PartitionWriter;
 import io.tierstream.client.partition.UnverifiedRetryException;
 import io.tierstream.kafka.context.ContainerProbe;
@@ -140,13 +141,19 @@ public record ProduceRequests(TokenContext context, ProducePipeline pipeline, Ru
         } catch (TierstreamException exception) {
             return failedFuture(exception);
         }
-        return context.getLayouts().getLayout(topic).thenApply(layout -> {
-            if (layout.stream().findOwnPrefixTopic() != null) {
-                throw Errors.INVALID_TOPIC_EXCEPTION.exception("topic='%s' is a read-only prefix topic; produce to '%s'"
-                        .formatted(topic, PrefixTopic.findStreamName(topic)));
-            }
-            return layout;
-        });
+        // With the layout of a deleted stream, the first batches would fail, and later ones overtake their retries.
+        LayoutCache layouts = context.getLayouts();
+        CompletableFuture<Layout> fresh = layouts.getFreshLayout(topic);
+        return fresh.exceptionallyCompose(
+                        error -> Failures.unwrapError(error).isRetryable() ? layouts.getLayout(topic) : fresh)
+                .thenApply(layout -> {
+                    if (layout.stream().findOwnPrefixTopic() != null) {
+                        throw Errors.INVALID_TOPIC_EXCEPTION.exception(
+                                "topic='%s' is a read-only prefix topic; produce to '%s'"
+                                        .formatted(topic, PrefixTopic.findStreamName(topic)));
+                    }
+                    return layout;
+                });
     }
 
     /** Returns whether {@link #appendRecords} has left batches in {@code request}, which must be admitted again. */

@@ -119,7 +119,7 @@ class SinceTest {
     @Test
     void refusesLaterVersion() {
         byte[] encoding = RecordCodec.encodeToArray(Outer.class, value);
-        encoding[2]++;
+        encoding[2] = RecordCodec.FORMAT_VERSION + 1;
 
         assertThatThrownBy(() -> RecordCodec.decode(Outer.class, encoding))
                 .hasMessageContaining("is newer than this release");

@@ -179,16 +179,16 @@ final class ClientConnection implements ConnectionHandler, StreamResolver {
                     throw expected.createMismatchException(clusterId);
                 }
             }
-            case Request(long requestId, Message body)
-            when !guarded
-                    && findStartedGroup(body) instanceof GroupKey group
-                    && group.name().indexOf(TokenInfo.OWNER_SEPARATOR) >= 0
-                    && !target.hasGroup(group) -> {
-                // Only an access guard may create a group in a principal's namespace.
-                String reason = "group name='%s' must consist of [A-Za-z0-9._-]".formatted(group.name());
-                connection.send(new Response(requestId, new Failure(ErrorCode.INVALID_ARGUMENT, reason)));
+            case Request request -> {
+                GroupKey group = guarded ? null : findStartedGroup(request.body());
+                if (group != null && group.name().indexOf(TokenInfo.OWNER_SEPARATOR) >= 0 && !target.hasGroup(group)) {
+                    // Only an access guard may create a group in a principal's namespace.
+                    String reason = "group name='%s' must consist of [A-Za-z0-9._-]".formatted(group.name());
+                    connection.send(new Response(request.requestId(), new Failure(ErrorCode.INVALID_ARGUMENT, reason)));
+                } else {
+                    target.handleRequest(connection, request);
+                }
             }
-            case Request request -> target.handleRequest(connection, request);
             default ->
                 throw new TierstreamException(
                         ErrorCode.INVALID_ARGUMENT,
