@@ -360,7 +360,10 @@ public final class NodeProcess implements AutoCloseable {
         List<ObjectStore> buckets = settings.stream()
                 .<ObjectStore>map(bucket -> resources.addResource(new S3ObjectStore(bucket)))
                 .toList();
-        return new BucketSet(buckets, System::nanoTime, problems);
+        List<String> locations = settings.stream()
+                .map(bucket -> bucket.endpoint().resolve("/") + bucket.bucket())
+                .toList();
+        return new BucketSet(buckets, locations, System::nanoTime, problems);
     }
 
     /** Returns the endpoint of each extra bucket that is not at that of the first. */

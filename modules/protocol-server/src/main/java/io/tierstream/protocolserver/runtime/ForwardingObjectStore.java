@@ -44,6 +44,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
     }
 
     @Override
+    public final String getBucketLocation(int index) {
+        return delegate.getBucketLocation(index);
+    }
+
+    @Override
     public final void avoidBucket(int index, long durationNanos) {
         delegate.avoidBucket(index, durationNanos);
     }

@@ -46,6 +46,11 @@ public interface ObjectStore {
         return 1;
     }
 
+    /** Returns a string that tells the bucket {@code index} from a copy of it, also at another endpoint. */
+    default String getBucketLocation(int index) {
+        return getUrl("");
+    }
+
     /** Makes {@link #chooseChunkKey} avoid the bucket {@code index} for {@code durationNanos}, unless it avoids all others. */
     default void avoidBucket(int index, long durationNanos) {}
 

@@ -12,6 +12,7 @@ import io.tierstream.protocol.runtime.ProblemRegistry;
 import io.tierstream.protocolserver.runtime.ObjectRange;
 import io.tierstream.protocolserver.runtime.ObjectStore;
 import io.tierstream.store.catalog.FenceKeys;
+import io.tierstream.store.restore.ExtraBucketClaim;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
@@ -28,14 +29,15 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fixed list of buckets as one store. Keys under {@code data/} are spread by a hash, those of {@link FenceKeys} name their bucket, and all others are in the first bucket.
- * No request is made until {@link BucketLayout} has accepted the list, and no upload until the buckets are marked.
+ * A fixed list of buckets as one store. Keys under {@code data/} are spread by a hash, those of {@link FenceKeys} and {@link ExtraBucketClaim} name their bucket, and
+ * all others are in the first bucket. No request is made until {@link BucketLayout} has accepted the list, and no upload until the buckets are marked.
  */
 public final class BucketSet implements ObjectStore {
     private static final String SPREAD_PREFIX = "data/";
     private static final long ATTEMPT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final List<? extends ObjectStore> buckets;
+    private final List<String> locations;
     private final BucketLayout layout;
     private final SlowBucketDetector detector;
     private final ProblemRegistry.Reporter reporter;
@@ -44,8 +46,15 @@ public final class BucketSet implements ObjectStore {
     private boolean ownerMissing;
     private long attemptStartNanos;
 
-    /** {@code clock} returns monotonic nanoseconds. */
+    /** For buckets at one endpoint. */
     public BucketSet(List<? extends ObjectStore> buckets, LongSupplier clock, ProblemRegistry problems) {
+        this(buckets, buckets.stream().map(bucket -> bucket.getUrl("")).toList(), clock, problems);
+    }
+
+    /** {@code locations} are the results of {@link #getBucketLocation}. {@code clock} returns monotonic nanoseconds. */
+    public BucketSet(
+            List<? extends ObjectStore> buckets, List<String> locations, LongSupplier clock, ProblemRegistry problems) {
+        this.locations = List.copyOf(locations);
         this.clock = clock;
         this.detector = new SlowBucketDetector(buckets.size(), clock);
         this.reporter = problems.createReporter(ProblemCode.BUCKET_SLOW);
@@ -166,6 +175,11 @@ public final class BucketSet implements ObjectStore {
         return buckets.size();
     }
 
+    @Override
+    public String getBucketLocation(int index) {
+        return locations.get(index);
+    }
+
     /** Includes the index, since buckets at different endpoints can have the same URL. */
     String describeBucket(int index) {
         return "%s (bucket index=%d)".formatted(buckets.get(index).getUrl(""), index);
@@ -239,7 +253,10 @@ public final class BucketSet implements ObjectStore {
     @Override
     public int getBucketIndex(String key) {
         if (!key.startsWith(SPREAD_PREFIX)) {
-            return key.startsWith(FenceKeys.PREFIX) ? FenceKeys.parseBucketIndex(key) % buckets.size() : 0;
+            return (key.startsWith(FenceKeys.PREFIX)
+                            ? FenceKeys.parseBucketIndex(key)
+                            : ExtraBucketClaim.parseBucketIndex(key))
+                    % buckets.size();
         }
         var checksum = new CRC32C();
         checksum.update(key.getBytes(UTF_8));

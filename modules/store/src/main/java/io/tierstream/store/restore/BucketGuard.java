@@ -30,13 +30,15 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a node change its bucket only while its cluster is the {@link BucketOwner}. A new cluster claims a bucket without a
  * history, through {@link #claimBucket}. Every deletion, manifest, fence record and lineage mark reads the owner record first.
  * Other uploads start on the last reading, since no other cluster uses their keys. An upload that no fence confirms counts only if the
- * record is still there afterwards, since it may have reached an empty substitute for the bucket. Thread-safe.
+ * record is still there afterwards, since it may have reached an empty substitute for the bucket. A deletion or fence record in
+ * an extra bucket first passes its {@link ExtraBucketGuard}. Thread-safe.
  */
 public final class BucketGuard implements BucketAccess {
     /** A bucket with an object under one of these has had an owner. */
@@ -56,6 +58,7 @@ public final class BucketGuard implements BucketAccess {
     private static final long FIRST_CHECK_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final ObjectStore bucket;
+    private final List<ExtraBucketGuard> extraBuckets;
     private final EventLoop loop;
     private final boolean restarted;
     private final String restoredClusterId;
@@ -99,6 +102,9 @@ public final class BucketGuard implements BucketAccess {
         this.divergenceHandler = divergenceHandler;
         this.refusalReporter = loop.getProblemRegistry().createReporter(ProblemCode.BUCKET_REFUSED);
         this.bucket = bucket;
+        this.extraBuckets = IntStream.range(1, bucket.getBucketCount())
+                .mapToObj(index -> new ExtraBucketGuard(bucket, index, loop))
+                .toList();
         this.loop = loop;
         this.restarted = restarted;
         this.restoredClusterId = restoredClusterId;
@@ -108,6 +114,7 @@ public final class BucketGuard implements BucketAccess {
     /** The first view starts the watching of the owner. Call it on the loop. */
     public void onViewChanged(ClusterView view) {
         fenceRegistry.setContainerCount(view.containers().size());
+        extraBuckets.forEach(extra -> extra.onViewChanged(view));
         if (clusterId.isEmpty()) {
             clusterId = view.clusterId();
             loop.schedule(FIRST_CHECK_TIMEOUT_NANOS, () -> startingUp = false);
@@ -190,6 +197,7 @@ public final class BucketGuard implements BucketAccess {
     /** Call it on the loop. */
     public void stop() {
         stopped = true;
+        extraBuckets.forEach(ExtraBucketGuard::stop);
         refusalReporter.clearProblem();
     }
 
@@ -292,6 +300,9 @@ public final class BucketGuard implements BucketAccess {
                                 reportOwner(getKnownOwner());
                             }
                             firstCheckPending = false;
+                            if (owner.allowsChangesBy(clusterId)) {
+                                extraBuckets.forEach(extra -> extra.startCheck(owner));
+                            }
                         }
                         loop.schedule(
                                 firstCheckPending && startingUp ? FIRST_CHECK_RETRY_DELAY_NANOS : CHECK_INTERVAL_NANOS,
@@ -360,7 +371,8 @@ public final class BucketGuard implements BucketAccess {
                     .thenCompose(owner -> allowsChanges(owner)
                                     || (owner.clusterId().equals(clusterId)
                                             && keys.stream().allMatch(BucketGuard::isLineageMark))
-                            ? bucket.deleteObjects(keys)
+                            ? claimExtraBuckets(owner, keys.stream().mapToInt(this::getBucketIndex))
+                                    .thenCompose(_ -> bucket.deleteObjects(keys))
                             : CompletableFuture.failedFuture(createRefusal(owner)));
         }
 
@@ -373,7 +385,9 @@ public final class BucketGuard implements BucketAccess {
 
         @Override
         public CompletableFuture<Void> abortUploads(Predicate<String> keyFilter) {
-            return checkOwner().thenCompose(_ -> bucket.abortUploads(keyFilter));
+            return fetchPermittingOwner()
+                    .thenCompose(owner -> claimExtraBuckets(owner, IntStream.range(0, getBucketCount())))
+                    .thenCompose(_ -> bucket.abortUploads(keyFilter));
         }
 
         private <T> CompletableFuture<T> runUpload(String key, ByteBuf content, Supplier<CompletableFuture<T>> upload) {
@@ -407,19 +421,36 @@ public final class BucketGuard implements BucketAccess {
                 return CompletableFuture.completedFuture(null);
             }
             // An extra bucket has no owner records, and its uploads must not wait for the first.
-            boolean fenceRecord = key.startsWith(FenceKeys.PREFIX) && getBucketIndex(key) == 0;
-            if (allowsChanges(getKnownOwner()) && !isLineageMark(key) && !key.startsWith("manifest/") && !fenceRecord) {
-                return CompletableFuture.completedFuture(null);
-            }
-            return checkOwner();
+            boolean fenceRecord = key.startsWith(FenceKeys.PREFIX);
+            boolean readsOwner =
+                    isLineageMark(key) || key.startsWith("manifest/") || (fenceRecord && getBucketIndex(key) == 0);
+            BucketOwner knownOwner = getKnownOwner();
+            return (allowsChanges(knownOwner) && !readsOwner
+                            ? CompletableFuture.completedFuture(knownOwner)
+                            : fetchPermittingOwner())
+                    .thenCompose(owner -> claimExtraBuckets(
+                            owner, fenceRecord ? IntStream.of(getBucketIndex(key)) : IntStream.empty()));
+        }
+
+        private CompletableFuture<Void> claimExtraBuckets(BucketOwner owner, IntStream bucketIndexes) {
+            return CompletableFuture.allOf(bucketIndexes
+                    .filter(index -> index > 0)
+                    .distinct()
+                    .mapToObj(index -> extraBuckets.get(index - 1).claimBucket(owner))
+                    .toArray(CompletableFuture<?>[]::new));
         }
 
         CompletableFuture<Void> checkOwner() {
-            return refreshOwner().thenAccept(owner -> {
+            return fetchPermittingOwner().thenAccept(_ -> {});
+        }
+
+        private CompletableFuture<BucketOwner> fetchPermittingOwner() {
+            return refreshOwner().thenApply(owner -> {
                 if (!allowsChanges(owner)) {
                     containerRefused = true;
                     throw createRefusal(owner);
                 }
+                return owner;
             });
         }
 

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -97,6 +98,7 @@ final class BucketTakeover {
                     "a restore needs a cluster that has never had a stream; start one from empty data directories, with restore.cluster-id");
         }
         return checkOwnerRecords(owner)
+                .thenCompose(_ -> checkExtraBuckets())
                 .thenCompose(_ -> CatalogManifest.readAllNewest(bucket))
                 .thenCompose(manifests -> {
                     int containerCount = manifests.stream()
@@ -111,6 +113,13 @@ final class BucketTakeover {
                                     .thenCompose(claim ->
                                             completeClaim(checkOwnership(claim), containerIds, containerCount)));
                 });
+    }
+
+    /** The first bucket may be a copy, whose takeover does not stop the cluster that uses the extra ones. */
+    private CompletableFuture<?> checkExtraBuckets() {
+        return Tasks.mapInParallel(
+                IntStream.range(1, objectStore.getBucketCount()).boxed().toList(),
+                index -> returnToLoop(ExtraBucketClaim.NONE.verifyLatest(objectStore, index, clusterId)));
     }
 
     /** The previous owner may have added containers until the claim. */
