@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * sealed interface starts with its {@link TypeId}. A value may contain one {@link ByteBuf}, the payload: only its length
  * is encoded in place, and its bytes follow the whole value, so that they are never copied.
  *
- * <p>A record gains a component through {@link Since}. The first such record of a value is preceded by the bytes
+ * <p>A record gains a component through {@link Since}. The first record with such a component in the value's version is preceded by the bytes
  * {@code 80 00}, which are no canonical varint or boolean, and by the format version of the whole value. A value without that
  * marker has version 1.
  *

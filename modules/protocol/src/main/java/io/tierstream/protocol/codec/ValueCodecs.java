@@ -147,13 +147,19 @@ final class ValueCodecs {
         try {
             Constructor<?> constructor = type.getDeclaredConstructor(parameterTypes);
             constructor.setAccessible(true);
-            boolean versioned = Arrays.stream(components).anyMatch(component -> component.version > 1);
+            // A release before this version does not expect the marker at this record.
+            int markerVersion = Arrays.stream(components)
+                    .mapToInt(Component::version)
+                    .filter(version -> version > 1)
+                    .min()
+                    .orElse(Integer.MAX_VALUE);
+            boolean versioned = markerVersion != Integer.MAX_VALUE;
             Since since = type.getAnnotation(Since.class);
             int typeVersion = since == null ? 1 : since.value();
             return new Codec(
                     (encoder, value) -> {
                         encoder.requireVersion(typeVersion);
-                        if (versioned) {
+                        if (encoder.getVersion() >= markerVersion) {
                             encoder.writeVersion();
                         }
                         writeRecord(encoder, components, value);
