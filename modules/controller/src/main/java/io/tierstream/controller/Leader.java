@@ -221,8 +221,7 @@ final class Leader {
                                 reply,
                                 () -> streamRequests.awaitRestore(add.stream().streamId(), reply)));
             case StageLayoutPart part -> proposer.submitCommand(new Command.StageLayout(part), reply);
-            case FinishRestore(long generation) ->
-                proposer.submitCommand(new Command.RecordRestoreFinished(generation), reply);
+            case FinishRestore(long generation) -> tokens.finishRestore(generation, reply);
             case AllocateSessionEpoch _ -> proposer.submitCommand(new Command.IncrementSessionEpoch(), reply);
             case UpdateExtents(int containerId, long ownerEpoch, Extents extents) ->
                 proposer.submitCommand(new Command.ReplaceExtents(containerId, ownerEpoch, extents), reply);

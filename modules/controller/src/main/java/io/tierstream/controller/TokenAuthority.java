@@ -59,6 +59,12 @@ final class TokenAuthority {
         }));
     }
 
+    /** A cluster without security has not reconciled its table, which takes effect if security is enabled later. */
+    void finishRestore(long generation, Consumer<Message> reply) {
+        clearTokensForRestore();
+        proposer.submitCommand(new Command.RecordRestoreFinished(generation), reply);
+    }
+
     /** Called periodically, and only in a secured cluster. */
     void reconcileTable() {
         clearTokensForRestore();

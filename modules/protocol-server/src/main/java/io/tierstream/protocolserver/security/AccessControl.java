@@ -127,8 +127,11 @@ public final class AccessControl {
     }
 
     static TierstreamException createInvalidTokenException(long tokenId) {
+        String hint = tokenId == TokenTable.INITIAL_TOKEN_ID
+                ? "; a restore also revokes admin.token, see docs/security.md"
+                : "";
         return new TierstreamException(
-                ErrorCode.UNAUTHENTICATED, "tokenId=%d is revoked, or its secret is wrong".formatted(tokenId));
+                ErrorCode.UNAUTHENTICATED, "tokenId=%d is revoked, or its secret is wrong%s".formatted(tokenId, hint));
     }
 
     /** Throws {@code UNAVAILABLE} if the lease has ended. */
