@@ -200,6 +200,39 @@ class EnablingSecurityTest {
         }
     }
 
+    @Test
+    void kafkaGroupThatWasContinuedWithoutSecurityDoesNotReturnToItsOldOffsets(@TempDir Path directory)
+            throws Exception {
+        int port = LoopbackPorts.reserveRange(1);
+        try (var other = new SecuredCluster(directory, 1, "kafka.port=" + port)) {
+            other.connectAdmin()
+                    .getAdmin()
+                    .createStream(PARTITION.topic(), StreamConfig.DEFAULT.withPartitions(1), List.of());
+            var reading = new Permission(Right.READ, "");
+            var own = other.getKafkaSettings(port, other.createToken("alice", reading));
+            var shared = other.getKafkaSettings(port, other.createToken(TokenInfo.SHARED_PRINCIPAL, reading));
+            commitOffset(own, "group", 1);
+            other.cluster.removeNode(1).close();
+            Files.delete(other.cluster.getDataDirectory(1).resolve("secured"));
+            deleteBucketMarker(other.cluster);
+            other.cluster.startNode(1, "kafka.port=" + port);
+            commitOffset(Map.of("bootstrap.servers", SecuredCluster.HOST + ":" + port), "group", 2);
+            other.cluster.removeNode(1).close();
+            other.startNode(1);
+            other.createToken("later", reading); // Returns once the node accepts tokens.
+
+            assertThatThrownBy(() -> fetchOffsets(own, "group")).hasCauseInstanceOf(GroupAuthorizationException.class);
+            assertThat(fetchOffsets(shared, "group").get(PARTITION).offset()).isEqualTo(2);
+
+            try (var kafka = AdminClient.create(shared)) {
+                kafka.deleteConsumerGroups(List.of("group")).all().get();
+            }
+            commitOffset(own, "group", 3);
+            commitOffset(shared, "group", 4); // With security, this is another application's group.
+            assertThat(fetchOffsets(own, "group").get(PARTITION).offset()).isEqualTo(3);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void restoreWithoutSecurityIsRefusedUntilTheOperatorFollowsTheRunbook(
@@ -261,7 +294,20 @@ class EnablingSecurityTest {
     }
 
     private Map<TopicPartition, OffsetAndMetadata> fetchOffsets(Token token, String groupId) throws Exception {
-        try (var kafka = AdminClient.create(secured.getKafkaSettings(kafkaPort, token))) {
+        return fetchOffsets(secured.getKafkaSettings(kafkaPort, token), groupId);
+    }
+
+    private static void commitOffset(Map<String, Object> settings, String groupId, long offset) throws Exception {
+        try (var kafka = AdminClient.create(settings)) {
+            kafka.alterConsumerGroupOffsets(groupId, Map.of(PARTITION, new OffsetAndMetadata(offset)))
+                    .all()
+                    .get();
+        }
+    }
+
+    private static Map<TopicPartition, OffsetAndMetadata> fetchOffsets(Map<String, Object> settings, String groupId)
+            throws Exception {
+        try (var kafka = AdminClient.create(settings)) {
             return kafka.listConsumerGroupOffsets(groupId)
                     .partitionsToOffsetAndMetadata()
                     .get();

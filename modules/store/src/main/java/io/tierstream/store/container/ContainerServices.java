@@ -375,6 +375,10 @@ final class ContainerServices {
                                     error -> sender.accept(Failure.of(error))));
                 case SegmentMessage.WriteCheckpoint _ ->
                     truncator.writeOptionalCheckpoint(() -> checkedSender.accept(new Success()));
+                case TableMessage.UpdateTable update
+                when connection.getPrincipal().isEmpty() ->
+                    checkedSender.accept(new KeyValueTableService(context, restorePending.getAsBoolean())
+                            .executeUpdateWithoutToken(update));
                 case Message body -> checkedSender.accept(executeRequest(body));
             }
         } catch (TierstreamException exception) {

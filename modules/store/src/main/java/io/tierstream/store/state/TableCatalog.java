@@ -87,6 +87,14 @@ public final class TableCatalog {
         return name.substring(0, Math.max(name.indexOf('/'), 0));
     }
 
+    public List<String> listOwners() {
+        return bytesByOwner.keySet().stream().sorted().toList();
+    }
+
+    public boolean hasEntry(String name, String key) {
+        return findEntry(name, key) != null;
+    }
+
     public long getVersion(String name) {
         StoredTable table = tables.get(name);
         return table == null ? TableMessage.ABSENT_VERSION : table.version;

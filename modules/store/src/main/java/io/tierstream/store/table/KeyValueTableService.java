@@ -8,17 +8,22 @@ import io.tierstream.protocol.message.TableMessage.FoundTables;
 import io.tierstream.protocol.message.TableMessage.GetTable;
 import io.tierstream.protocol.message.TableMessage.ScanTables;
 import io.tierstream.protocol.message.TableMessage.Table;
+import io.tierstream.protocol.message.TableMessage.TableEntry;
 import io.tierstream.protocol.message.TableMessage.TableUpdated;
 import io.tierstream.protocol.message.TableMessage.TableValues;
 import io.tierstream.protocol.message.TableMessage.UpdateTable;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ClusterView.PendingRestore;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.TokenInfo;
 import io.tierstream.protocolserver.security.SharedNames;
 import io.tierstream.store.group.GroupLog;
 import io.tierstream.store.log.ContainerContext;
 import io.tierstream.store.state.StoreRecord;
 import io.tierstream.store.state.TableCatalog;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +48,9 @@ public record KeyValueTableService(ContainerContext context, boolean restorePend
     /** New tables are refused earlier, so that existing ones can still grow. */
     private static final int MAX_OWNER_TO_FREE_RATIO_AT_CREATION = 3;
 
+    /** In a principal's Kafka group until its next update: a client without a token has since created a group of its name. */
+    private static final String SUPERSEDED_KEY = ":superseded";
+
     /** Returns the result of {@code request}, which the caller sends after an ownership check. */
     public Message executeRequest(TableMessage request) {
         if (restorePending && !(request instanceof FindTables)) {
@@ -59,6 +67,31 @@ public record KeyValueTableService(ContainerContext context, boolean restorePend
         };
     }
 
+    /**
+     * Without security, an application continues its Kafka group in a new table without an owner, so the principals' tables of
+     * that name become stale. Their versions cannot show this, since a secured cluster may use both kinds of table at once.
+     */
+    public Message executeUpdateWithoutToken(UpdateTable update) {
+        Message result = executeRequest(update);
+        if (result instanceof TableUpdated(long version)
+                && version != TableMessage.ABSENT_VERSION
+                && update.expectedVersion() == TableMessage.ABSENT_VERSION
+                && update.name().startsWith(TableMessage.GROUP_TABLE_PREFIX)) {
+            TableCatalog tables = context.state().getTables();
+            List<TableEntry> marker = List.of(new TableEntry(SUPERSEDED_KEY, Bytes.EMPTY));
+            for (String owner : tables.listOwners()) {
+                String name = owner + TokenInfo.OWNER_SEPARATOR + update.name();
+                long ownVersion = tables.getVersion(name);
+                if (ownVersion != TableMessage.ABSENT_VERSION && SharedNames.findSharedTableName(name) != null) {
+                    context.writer()
+                            .appendRecord(new StoreRecord.TableChanged(
+                                    new UpdateTable(name, ownVersion, update.timeToLiveMillis(), marker)));
+                }
+            }
+        }
+        return result;
+    }
+
     /** Returns whether {@code update} only removes entries, of which some exist. A full journal admits it. */
     public static boolean isRemoval(TableCatalog tables, UpdateTable update) {
         return update.entries().stream().allMatch(entry -> entry.value() == null) && tables.computeGrowth(update) < 0;
@@ -67,7 +100,7 @@ public record KeyValueTableService(ContainerContext context, boolean restorePend
     private static Message getTable(TableCatalog tables, String name) {
         String sharedName = SharedNames.findSharedTableName(name);
         if (sharedName != null
-                && tables.getVersion(name) == TableMessage.ABSENT_VERSION
+                && (tables.getVersion(name) == TableMessage.ABSENT_VERSION || tables.hasEntry(name, SUPERSEDED_KEY))
                 && tables.getVersion(sharedName) != TableMessage.ABSENT_VERSION) {
             TierstreamException refusal = SharedNames.createRefusal(
                     "group.id", sharedName.substring(TableMessage.GROUP_TABLE_PREFIX.length()));
@@ -92,8 +125,19 @@ public record KeyValueTableService(ContainerContext context, boolean restorePend
         if (!isRemoval(tables, update)) {
             new GroupLog(context).checkSpace();
         }
-        context.writer().appendRecord(new StoreRecord.TableChanged(update));
+        context.writer()
+                .appendRecord(new StoreRecord.TableChanged(
+                        tables.hasEntry(update.name(), SUPERSEDED_KEY) ? addMarkerRemoval(update) : update));
         return new TableUpdated(tables.getVersion(update.name()));
+    }
+
+    private static UpdateTable addMarkerRemoval(UpdateTable update) {
+        return new UpdateTable(
+                update.name(),
+                update.expectedVersion(),
+                update.timeToLiveMillis(),
+                Stream.concat(update.entries().stream(), Stream.of(new TableEntry(SUPERSEDED_KEY, null)))
+                        .toList());
     }
 
     /** A refusal is retryable if the growth fits without a tiering backlog and the reservations of other containers. */
