@@ -115,6 +115,7 @@ final class GroupCommand {
                 ? Converters.convertStart("--to", position, connection)
                 : CutFile.readCut(Objects.requireNonNull(cutFile));
         GroupDescription description = connection.callAdmin(admin -> {
+            refuseKafkaGroup(admin, streamName, groupName);
             admin.resetGroup(streamName, groupName, start);
             return admin.describeGroup(streamName, groupName);
         });
@@ -132,12 +133,27 @@ final class GroupCommand {
             @Mixin ConnectionOptions connection)
             throws IOException {
         try (TierstreamClient client = connection.connectClient()) {
+            refuseKafkaGroup(client.getAdmin(), streamName, groupName);
             client.getAdmin().deleteGroup(streamName, groupName);
         }
         if (json) {
             Output.printJson(Map.of("deleted", groupName));
         } else {
             System.out.printf("Deleted group %s of stream %s.%n", groupName, streamName);
+        }
+    }
+
+    /** {@code list} and {@code describe} show both kinds of group, and a reset would create a reader group of the same name. */
+    private static void refuseKafkaGroup(Admin admin, String streamName, String groupName) {
+        if (admin.listGroups(streamName).stream()
+                        .noneMatch(group -> group.name().equals(groupName))
+                && admin.describeKafkaGroups(streamName).stream()
+                        .anyMatch(group -> group.name().equals(groupName))) {
+            throw new TierstreamException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    ("group='%s' of stream='%s' is a Kafka group; reset or delete it with Kafka's tools, such as"
+                                    + " kafka-consumer-groups.sh. A reader group of this name is created by its first reader")
+                            .formatted(groupName, streamName));
         }
     }
 }

@@ -258,6 +258,11 @@ class KafkaIT {
                                 .runCommand("group list grouped")
                                 .getLines())
                         .anyMatch(line -> line.matches("readers +1 +4"));
+                for (String command :
+                        List.of("group reset grouped readers --to start", "group delete grouped readers")) {
+                    assertThat(CLUSTER.getCommands().runFailingCommand(2, command))
+                            .contains("is a Kafka group");
+                }
                 assertThat(CLUSTER.getCommands()
                                 .runCommand("group describe grouped readers --json")
                                 .parseJson()

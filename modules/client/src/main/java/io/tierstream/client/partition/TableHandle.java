@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableHandle {
     private final int containerId;
-    private final String name;
     private final Deque<Update> waitingUpdates = new ArrayDeque<>(1);
     private ClusterClient cluster;
+    private String name;
     private Duration timeToLive;
     private @Nullable UpdateFailure failure;
     private long version;
@@ -36,8 +36,9 @@ public final class TableHandle {
     /** This many of the first waiting updates were too large together, and are sent one at a time. */
     private int separateUpdateCount;
 
-    /** Changes that are sent through {@code cluster}, whose token has the rights for them. */
-    private record Update(ClusterClient cluster, List<TableEntry> entries, CompletableFuture<Void> result) {}
+    /** Changes that are sent through {@code cluster}, whose token has the rights for them, and knows the table as {@code name}. */
+    private record Update(
+            ClusterClient cluster, String name, List<TableEntry> entries, CompletableFuture<Void> result) {}
 
     private record UpdateFailure(ClusterClient cluster, TierstreamException error) {
         /** Returns {@code error}, or a retryable error if it concerns the update's size, or a token other than {@code requester}'s. */
@@ -94,12 +95,18 @@ public final class TableHandle {
         cluster = newCluster;
     }
 
+    /** Sends later updates through a client that knows the same table as {@code newName}. */
+    public void setCluster(ClusterClient newCluster, String newName) {
+        cluster = newCluster;
+        name = newName;
+    }
+
     /** Returns a future that completes when {@code entries}, which are not empty, and all earlier ones are durable. */
     public CompletableFuture<Void> updateEntries(List<TableEntry> entries) {
         if (failure != null) {
             return CompletableFuture.failedFuture(failure.getErrorFor(cluster));
         }
-        var update = new Update(cluster, List.copyOf(entries), new CompletableFuture<>());
+        var update = new Update(cluster, name, List.copyOf(entries), new CompletableFuture<>());
         waitingUpdates.add(update);
         sendWaitingEntries();
         return update.result;
@@ -120,7 +127,8 @@ public final class TableHandle {
         separateUpdateCount = Math.max(0, separateUpdateCount - 1);
         Map<String, TableEntry> entries = new LinkedHashMap<>();
         updates.forEach(update -> update.entries.forEach(entry -> entries.put(entry.key(), entry)));
-        var request = new UpdateTable(name, version, timeToLive.toMillis(), List.copyOf(entries.values()));
+        var request =
+                new UpdateTable(updates.getFirst().name, version, timeToLive.toMillis(), List.copyOf(entries.values()));
         Futures.handleOutcome(
                 cluster.getLoop(),
                 sender.callContainer(containerId, request, TableUpdated.class),
