@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Target(ElementType.METHOD)
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-    /** The bug's name in {@code docs/known-issues.md}. */
+    /** The bug's name in the known issues of {@code README.md}. */
     String bug();
 
     /** A regular expression that occurs in the {@code toString} of the thrown exception or of one of its causes. */
