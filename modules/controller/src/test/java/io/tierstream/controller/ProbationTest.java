@@ -11,6 +11,7 @@ import io.tierstream.protocol.model.WorkReport.Commits;
 import io.tierstream.protocol.model.WorkReport.Requests;
 import io.tierstream.protocol.model.WorkReport.Upload;
 import io.tierstream.protocol.model.WorkReport.Uploads;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,18 @@ class ProbationTest {
     @Test
     void busiestStoreOnASlowLinkLosesItsContainers() {
         faultyNode.work = createReport(15_000, 3_000_000);
+
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.countContainers(faultyNode))
+                .as("the containers of the slow store")
+                .isZero();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "busiest-store-stays-on-slow-link", message = "the containers of the slow store")
+    void busiestStoreLosesItsContainersOnASlowLinkThatCommitsOver10MegabytesASecond() {
+        faultyNode.work = createReport(15_000, 12_000_000);
 
         cluster.world.runFor(Duration.ofSeconds(5));
 

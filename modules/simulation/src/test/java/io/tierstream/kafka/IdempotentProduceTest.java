@@ -80,6 +80,33 @@ class IdempotentProduceTest {
                 .isEqualTo(NONE);
     }
 
+    /** Sarama 1.45.2 starts an epoch for each failed record, so the records that it queues during the retries fail too. */
+    @Test
+    @ExpectedFailure(bug = "sarama-producer-keeps-failing", message = "the first answer to a gap")
+    void refusesANewEpochThatStartsAtAGapAtOnce() {
+        listeners = new SimulatedListeners(1, true);
+        assertThat(produceValues(0, 0, 0)).isEqualTo(NONE);
+
+        assertThat(listeners.awaitResult(listeners.sendBatch(0, 1, 2, List.of(16))))
+                .as("the first answer to a gap")
+                .isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    /** Workers have a background priority, so they get no CPU on a busy machine. */
+    @Test
+    @ExpectedFailure(bug = "kill-stalls-many-kafka-producers", message = "the retry at another listener")
+    void answersARetryAfterAKillWhileWorkersGetNoCpu() {
+        listeners = new SimulatedListeners(1, false);
+        listeners.cluster.getNodes().forEach(node -> node.getProcess().pauseWorkers());
+        assertRetryIsAnsweredAfterKill();
+    }
+
+    @Test
+    void answersARetryAfterAKill() {
+        listeners = new SimulatedListeners(1, false);
+        assertRetryIsAnsweredAfterKill();
+    }
+
     /** An expired sequence leaves no state, so it is the same as an unknown one. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -312,5 +339,22 @@ class IdempotentProduceTest {
 
     private Errors produceValues(int listenerIndex, int firstSequence, Integer... values) {
         return listeners.awaitResult(listeners.sendBatch(listenerIndex, 0, firstSequence, List.of(values)));
+    }
+
+    /** Repeats the batch after each error, as a client does, for the 5 s that a failover may take. */
+    private void assertRetryIsAnsweredAfterKill() {
+        assertThat(produceValues(0, 0, 0)).isEqualTo(NONE);
+        assertThat(produceValues(0, 1, 8)).isEqualTo(NONE);
+        listeners.replaceListener(0);
+        long endNanos = listeners.world.getNanos() + Duration.ofSeconds(5).toNanos();
+
+        Errors answer;
+        do {
+            answer = produceValues(1, 1, 8);
+            listeners.world.runFor(Duration.ofMillis(100));
+        } while (answer != NONE && listeners.world.getNanos() < endNanos);
+
+        assertThat(answer).as("the retry at another listener").isEqualTo(NONE);
+        assertThat(listeners.world.getNanos()).isLessThan(endNanos);
     }
 }

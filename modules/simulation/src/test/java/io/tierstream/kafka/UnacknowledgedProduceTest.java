@@ -14,6 +14,7 @@ import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocolserver.security.SimulatedToken;
 import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -151,20 +152,21 @@ class UnacknowledgedProduceTest {
 
     @Test
     void storesTheBacklogOfAProducerThatMovesToAnotherNodeOnceButLate() {
-        recreateTopic(true, 0);
-        listeners.isolateListener(0);
-        sendMetadataAfterValues(0, 1);
-        KafkaLoop otherLoop = listeners.loops.get(1);
-        EmbeddedChannel otherChannel = KafkaChannels.openChannel(otherLoop, new GroupRequests(otherLoop));
-        KafkaChannels.writeRequest(
-                otherChannel,
-                listeners.createProduceRequest(-1, -1, -1, List.of(1)).setAcks((short) 0));
-        listeners.world.runFor(Duration.ofSeconds(1));
-        listeners.world.getNetwork().heal();
-        listeners.world.runFor(Duration.ofSeconds(60));
-        otherChannel.finishAndReleaseAll();
+        moveProducerWithBacklog();
 
         assertThat(listeners.readValues()).containsExactly(1, 0);
+    }
+
+    /** Kafka keeps the order by dropping the first record, which would satisfy this test too. */
+    @Test
+    @ExpectedFailure(bug = "leader-change-reorders-acks-0", message = "the order of the stored records")
+    void keepsTheOrderOfAProducerThatMovesToAnotherNode() {
+        moveProducerWithBacklog();
+
+        assertThat(listeners.readValues())
+                .contains(1)
+                .as("the order of the stored records")
+                .isSorted();
     }
 
     @Test
@@ -445,5 +447,21 @@ class UnacknowledgedProduceTest {
         StreamConfig config = partitioned ? StreamConfig.DEFAULT.withPartitions(1) : StreamConfig.DEFAULT;
         listeners.awaitResult(listeners.admin.deleteStream(TOPIC));
         listeners.awaitResult(listeners.admin.createStream(TOPIC, config.withQuota(quotaBytesPerSecond), List.of()));
+    }
+
+    /** Leaves value 0 waiting in one listener while another stores value 1. */
+    private void moveProducerWithBacklog() {
+        recreateTopic(true, 0);
+        listeners.isolateListener(0);
+        sendMetadataAfterValues(0, 1);
+        KafkaLoop otherLoop = listeners.loops.get(1);
+        EmbeddedChannel otherChannel = KafkaChannels.openChannel(otherLoop, new GroupRequests(otherLoop));
+        KafkaChannels.writeRequest(
+                otherChannel,
+                listeners.createProduceRequest(-1, -1, -1, List.of(1)).setAcks((short) 0));
+        listeners.world.runFor(Duration.ofSeconds(1));
+        listeners.world.getNetwork().heal();
+        listeners.world.runFor(Duration.ofSeconds(60));
+        otherChannel.finishAndReleaseAll();
     }
 }

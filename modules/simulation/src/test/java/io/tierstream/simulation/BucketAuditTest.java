@@ -18,6 +18,7 @@ import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.store.catalog.ObjectKeys;
 import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.config.StoreConfig;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedObjectStore;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -26,6 +27,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +48,7 @@ class BucketAuditTest {
 
     private RestoreScenario scenario;
     private String clusterId;
+    private IntFunction<String> writerIdsByRound = _ -> "gateway";
 
     static LongStream createSeeds() {
         return LongStream.rangeClosed(1, Long.getLong("seedCount", 4));
@@ -244,6 +248,36 @@ class BucketAuditTest {
         assertThat(restoredCount).isPositive();
     }
 
+    /** Refusing the resend would keep the promise too. */
+    @Test
+    @ExpectedFailure(bug = "lost-index-pack-duplicates-resends", message = "the duplicates of a resend")
+    void storesNoResendTwiceAfterAnIndexPackIsDeclaredLost() {
+        writerIdsByRound = round -> "gateway-" + round;
+        writeHistory();
+        SimulatedObjectStore original = stopCluster();
+        for (String key : listKeys(original, ".pages")) {
+            startClusterOnCopy(original, copy -> damageObject(copy, key, false));
+            if (runRestore().contains(key + ".lost")) {
+                scenario.putObject(getBucket(), key + ".lost", new byte[1]);
+                var _ = runRestore();
+                if (scenario.listStreams().isEmpty()) {
+                    continue;
+                }
+                List<StreamWriter> writers = IntStream.range(0, ROUND_COUNT)
+                        .mapToObj(round -> startRounds(round, round + 1))
+                        .toList();
+                scenario.world.runFor(Duration.ofSeconds(2));
+                writers.forEach(StreamWriter::close);
+                scenario.putObject(getBucket(), key, requireNonNull(original.findObject(key))); // For the read.
+
+                assertThat(scenario.readEvents(STREAM_NAME))
+                        .extracting(event -> new String(requireNonNull(event.value()), StandardCharsets.UTF_8))
+                        .as("the duplicates of a resend")
+                        .doesNotHaveDuplicates();
+            }
+        }
+    }
+
     /** The owners have the pages in their caches, so no read fails yet. */
     @ParameterizedTest
     @ValueSource(strings = {".pages", ".fingerprints"})
@@ -326,16 +360,22 @@ class BucketAuditTest {
 
     /** Each round has one event of each key, with the same sequence in every call. */
     private void appendRounds(int firstRound, int endRound) {
+        StreamWriter writer = startRounds(firstRound, endRound);
+        scenario.awaitResult(writer.flush());
+        writer.close();
+    }
+
+    private StreamWriter startRounds(int firstRound, int endRound) {
         StreamWriter writer = scenario.awaitResult(new WriterFactory(scenario.getClient(), Duration.ZERO)
-                .openWriter(STREAM_NAME, WriterOptions.DEFAULT.withCallerSequences("gateway")));
+                .openWriter(
+                        STREAM_NAME, WriterOptions.DEFAULT.withCallerSequences(writerIdsByRound.apply(firstRound))));
         for (int sequence = firstRound * KEY_COUNT; sequence < endRound * KEY_COUNT; sequence++) {
             byte[] key = {(byte) ('a' + sequence % KEY_COUNT)};
             byte[] value = Integer.toString(sequence).getBytes(StandardCharsets.UTF_8);
             writer.append(
                     sequence, EventRecord.encode(key, value, EventRecord.NO_EVENT_TIME, List.of()), (_, _) -> {}, 0);
         }
-        scenario.awaitResult(writer.flush());
-        writer.close();
+        return writer;
     }
 
     /** Returns the message of the restore's failure, or an empty string. */

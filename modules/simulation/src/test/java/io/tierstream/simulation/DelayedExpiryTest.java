@@ -1,6 +1,7 @@
 package io.tierstream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.client.Event;
@@ -19,6 +20,7 @@ import io.tierstream.protocol.message.RetentionMessage.TruncateStream;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
@@ -81,6 +83,36 @@ class DelayedExpiryTest {
         scenario.world.runFor(Duration.ofSeconds(10));
 
         assertExpiryFinished();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "group-reset-during-scan-expires", message = "the poll after the reset.*expired")
+    void groupThatIsResetDuringItsScanPassesExcludedEvents() {
+        GroupStart.Cut cut = scenario.awaitResult(groups.describeGroup(STREAM_NAME, GROUP_NAME))
+                .getCut();
+        delayChunkReads(Duration.ofMinutes(1));
+        assertTruncationWaits();
+
+        scenario.awaitResult(groups.resetGroup(STREAM_NAME, GROUP_NAME, cut));
+        delayChunkReads(Duration.ZERO);
+        scenario.world.runFor(Duration.ofMinutes(2));
+        assertExpiryFinished();
+        scenario.appendEvents(STREAM_NAME, List.of(Bytes.ofUtf8("a")));
+
+        assertThatCode(() -> assertThat(pollGroup()).hasSize(1))
+                .as("the poll after the reset")
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "idle-filtered-group-blocks-expiry", message = "the expiry time")
+    void idleGroupDoesNotDelayATruncationWithoutLimit() {
+        delayChunkReads(Duration.ofDays(1));
+        assertTruncationWaits();
+        scenario.world.runFor(Duration.ofMinutes(5));
+
+        Layout layout = fetchLayout();
+        assertThat(layout.expiryTimeMicros()).as("the expiry time").isEqualTo(layout.startTimeMicros());
     }
 
     @Test

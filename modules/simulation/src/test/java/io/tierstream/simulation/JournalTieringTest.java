@@ -18,8 +18,10 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocolserver.log.TieringResult;
 import io.tierstream.protocolserver.log.TieringResult.Outcome;
 import io.tierstream.protocolserver.runtime.Disk.FileInfo;
+import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
 import java.nio.charset.StandardCharsets;
@@ -317,6 +319,17 @@ class JournalTieringTest {
     }
 
     @Test
+    void deletesTheChunksOfADeletedStreamAfterARestart() {
+        assertChunksDeletedAfterRestart(false);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "deleted-stream-stays-after-tier-journals", message = "the chunks of the deleted stream")
+    void restartedClusterDeletesTheChunksOfARunWithTheirStream() {
+        assertChunksDeletedAfterRestart(true);
+    }
+
+    @Test
     void printsTheEventsOfADivergedLogAndWritesNothing() {
         startCluster(1, LONG_INTERVAL, LONG_INTERVAL);
         appendEvents(1);
@@ -514,6 +527,24 @@ class JournalTieringTest {
         List<Event> allEvents = stopCluster();
         assertThat(allEvents).hasSize(events.size() + 6);
         assertRestoredEvents(allEvents);
+    }
+
+    private void assertChunksDeletedAfterRestart(boolean journalsTiered) {
+        startCluster(1, Duration.ofSeconds(1), LONG_INTERVAL);
+        appendEvents(1);
+        List<Event> events = stopCluster();
+        if (journalsTiered) {
+            assertThat(countTieredEvents(tierJournals(getNodes()))).isEqualTo(events.size());
+        }
+        restartCluster();
+        scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
+
+        scenario.deleteStream(STREAM_NAME);
+        scenario.world.runFor(ClusterConfig.ORPHAN_DELAY.multipliedBy(8));
+
+        assertThat(getBucket().getKeys())
+                .as("the chunks of the deleted stream")
+                .noneMatch(key -> key.startsWith("data/"));
     }
 
     /** Every fifth seed has five nodes, so that no journal has all of a log. */

@@ -22,6 +22,7 @@ import io.tierstream.simulation.swarm.Coverage;
 import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.config.StoreConfig;
 import io.tierstream.store.index.IndexEntry;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -212,6 +213,48 @@ class LatestEventTest {
         assertThat(findValue(0)).isEmpty();
         assertThat(findValue(2)).contains(MAX_INDEXED_KEY_COUNT + 2);
         assertLookupsMatchScan();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "latest-refuses-many-keys", message = "limited to 1000000")
+    void answersBeyondTheLimitOfIndexedKeys() {
+        scenario = new RestoreScenario(1, StoreConfig.createDefault(256 << 20), 3);
+        var config = new StreamConfig(Routing.ORDERED, 1_000_000_000, 0, Priority.NORMAL);
+        scenario.awaitResult(scenario.getAdmin().createStream(STREAM_NAME, config, List.of()));
+        for (int first = 0; first <= MAX_INDEXED_KEY_COUNT; first += 100_000) {
+            appendAndFlush(IntStream.range(first, first + 100_000));
+        }
+        restartCluster();
+        assertThat(findValue(0)).contains(0);
+
+        appendAndFlush(IntStream.of(1));
+        restartCluster();
+
+        assertThat(findValue(0)).contains(0);
+    }
+
+    /** The key has an event in the newest chunk, so the lookup needs no older one. */
+    @Test
+    @ExpectedFailure(bug = "first-lookup-awaits-whole-history", message = "the first lookup")
+    void firstLookupDoesNotAwaitTheOldestChunk() {
+        long intervalNanos = Duration.ofSeconds(1).toNanos();
+        CatalogConfig withoutCompaction = CatalogConfig.create(intervalNanos, 0, intervalNanos, 0);
+        scenario = new RestoreScenario(1, StoreConfig.createDefault(64 << 20).withCatalog(withoutCompaction), 3);
+        scenario.createStream(STREAM_NAME, 1);
+        appendAndFlush(IntStream.of(0));
+        Set<String> oldKeys = Set.copyOf(scenario.getCluster().getObjectStore().getKeys());
+        appendAndFlush(IntStream.of(0));
+        scenario.world.runFor(Duration.ofSeconds(10));
+        restartCluster();
+        long historyReadNanos = Duration.ofMinutes(5).toNanos(); // Stands for the reads of a long history.
+        scenario.getCluster()
+                .getObjectStore()
+                .setReadDelay(key -> key.startsWith("data/") && oldKeys.contains(key) ? historyReadNanos : 0);
+
+        var lookup = LatestReader.findEvent(scenario.getClient(), layouts, STREAM_NAME, createKey(0));
+        scenario.world.runFor(Duration.ofSeconds(30));
+
+        assertThat(lookup).as("the first lookup").isCompletedWithValueMatching(Optional::isPresent);
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;
 import java.time.Duration;
 import java.util.List;
@@ -69,6 +70,22 @@ class TieringDelayTest {
         script.cluster.getObjectStore().setOutage(false);
         script.world.runFor(Duration.ofSeconds(15));
         assertThat(listProblems()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "tiering-delayed-clears-at-recovery", message = "the problems after the recovery")
+    void keepsReportingAWindowWhenItsContainerRecovers() {
+        nodes.forEach(node -> script.cluster.getObjectStore().limitUploads(node.getAddress(), 10));
+        closeWindows();
+        script.world.runFor(Duration.ofSeconds(25));
+        assertEveryNodeWaitsFor("its upload");
+
+        nodes.forEach(SimulatedNode::restart);
+        script.world.runFor(Duration.ofSeconds(15));
+
+        assertThat(listProblems())
+                .as("the problems after the recovery")
+                .anyMatch(problem -> problem.code() == TIERING_DELAYED);
     }
 
     @Test

@@ -19,6 +19,7 @@ import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.protocolserver.runtime.ObjectStore;
 import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.config.StoreConfig;
+import io.tierstream.testkit.ExpectedFailure;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -211,6 +212,41 @@ class HungExtraBucketTest extends StoreFixture {
         resumeBucket();
         assertThat(hungFlush.findResult()).isEqualTo(new Success());
         assertThat(listCompactedKeys()).hasSize(2);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "hung-bucket-delays-periodic-compaction", message = "the compacted chunks")
+    void aHungPeriodicCompactionDelaysNoneInAnotherBucket() {
+        startHungCompaction();
+        extraBucketAvoided = true;
+
+        tierOtherStreamsAndAwaitCompaction();
+
+        List<String> compactedKeys = listCompactedKeys();
+        resumeBucket();
+        assertThat(compactedKeys).as("the compacted chunks").anyMatch(key -> key.startsWith("data/stream-20/"));
+    }
+
+    @Test
+    void aPeriodicCompactionOfAnotherStreamFollowsOneThatHasEnded() {
+        startHungCompaction();
+        resumeBucket();
+
+        tierOtherStreamsAndAwaitCompaction();
+
+        assertThat(listCompactedKeys()).anyMatch(key -> key.startsWith("data/stream-20/"));
+    }
+
+    private void tierOtherStreamsAndAwaitCompaction() {
+        TestConnection writer = connect().openWriter(new WriterSession("other", 1, false));
+        for (int streamId = 20; streamId < 30; streamId++) {
+            var stream = new StreamInfo(streamId, "s" + streamId, StreamConfig.DEFAULT, 0);
+            createSegments(stream, true, new SegmentInfo(streamId, KeyRange.ALL, 0));
+            writer.append(streamId, "a:1");
+        }
+        writer.append(ROOT, "a:2");
+        flushStream();
+        world.runFor(COMPACTION_AGE.multipliedBy(3));
     }
 
     /** Asserts that one upload replaces both windows, and that the second remains readable. */

@@ -15,6 +15,7 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.WriterSession;
 import io.tierstream.protocol.runtime.EventLoop;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +83,27 @@ class ThrottlingTest extends StoreFixture {
         }
 
         assertThat(answeredSeconds).startsWith(0, 1).hasSizeBetween(5, 7);
+    }
+
+    /** A Kafka partition delivers no later event until each of its idle segments has such a bound. */
+    @Test
+    @ExpectedFailure(bug = "full-journal-delays-kafka-partition", message = "the longest wait for a bound")
+    void fullJournalBoundsAppendTimesWithinSeconds() {
+        appendEvents(connect().openWriter(SESSION), 0, 4);
+        journal.capacityBytes = 1_000_000;
+        journal.freeBytes = 10_000;
+        EventLoop loop = world.startProcess("reader").createEventLoop();
+        int answeredSecond = 0;
+        for (int second = 0; second < 40; second++) {
+            world.runFor(Duration.ofSeconds(1));
+            if (connect().sendRequest(new GetTailsAfterTime(List.of(ROOT), loop.getWallTimeMicros()))
+                    instanceof SegmentTails) {
+                answeredSecond = second;
+            }
+            assertThat(second - answeredSecond)
+                    .as("the longest wait for a bound")
+                    .isLessThanOrEqualTo(5);
+        }
     }
 
     @Test

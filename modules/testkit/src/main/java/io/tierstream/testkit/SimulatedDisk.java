@@ -58,6 +58,7 @@ public final class SimulatedDisk {
     private long spanReadNanos;
     private long readsEndNanos;
     private long bytesPerSecond;
+    private int blockBytes = SECTOR_BYTES;
     private long transfersEndNanos;
 
     public SimulatedDisk(SimulatedWorld world) {
@@ -90,6 +91,11 @@ public final class SimulatedDisk {
     /** Makes reads and writes take turns on a device that transfers {@code limit} bytes per second. */
     public void setBytesPerSecond(long limit) {
         bytesPerSecond = limit;
+    }
+
+    /** Sets the multiple of {@link #SECTOR_BYTES} to which a process that starts later pads its writes. */
+    public void setBlockBytes(int byteCount) {
+        blockBytes = byteCount;
     }
 
     /**
@@ -253,7 +259,7 @@ public final class SimulatedDisk {
 
         @Override
         public int getBlockBytes() {
-            return SECTOR_BYTES;
+            return blockBytes;
         }
 
         @Override

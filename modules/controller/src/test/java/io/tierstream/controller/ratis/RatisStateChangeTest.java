@@ -2,11 +2,16 @@ package io.tierstream.controller.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.testkit.ExpectedFailure;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.server.RaftServer;
@@ -76,6 +81,41 @@ class RatisStateChangeTest {
         cluster.awaitEntries(List.of("a", "b"));
         assertThat(closed).isTrue();
         assertThat(cluster.fatalErrors).isEmpty();
+    }
+
+    /** {@link RaftCallHandler} holds this lock so that the term does not change while it installs a snapshot. */
+    @Test
+    @ExpectedFailure(bug = "ratis-election-ignores-division-lock", message = "the state of the election's thread")
+    void electionWaitsForTheLockOfTheDivision() throws Exception {
+        RaftServer.Division division = getDivision();
+        Class<?> electionClass = Class.forName("org.apache.ratis.server.impl.LeaderElection");
+        Method newInstance = electionClass.getDeclaredMethod("newInstance", division.getClass(), boolean.class);
+        Class<?> phaseClass = Class.forName(electionClass.getName() + "$Phase");
+        Method askForVotes = electionClass.getDeclaredMethod("askForVotes", phaseClass, int.class);
+        newInstance.setAccessible(true);
+        askForVotes.setAccessible(true);
+        Object election = newInstance.invoke(null, division, false);
+        // The election has not been started, so it returns at its first check inside the lock.
+        var round =
+                new FutureTask<>(() -> askForVotes.invoke(election, phaseClass.getEnumConstants()[0], 0));
+        var thread = new Thread(round);
+
+        Thread.State state;
+        synchronized (division) {
+            thread.start();
+            cluster.waitUntil("the election waits or ends", () -> !thread.isAlive() || isWaitingFor(thread, division));
+            state = thread.getState();
+        }
+
+        assertThat(round.get()).isEqualTo(false);
+        assertThat(state).as("the state of the election's thread").isEqualTo(Thread.State.BLOCKED);
+    }
+
+    private static boolean isWaitingFor(Thread thread, Object monitor) {
+        ThreadInfo info = ManagementFactory.getThreadMXBean().getThreadInfo(thread.threadId());
+        return info != null
+                && info.getLockInfo() != null
+                && info.getLockInfo().getIdentityHashCode() == System.identityHashCode(monitor);
     }
 
     private RaftServer.Division getDivision() throws ReflectiveOperationException {

@@ -1,0 +1,11 @@
+# A resend is stored twice after an index pack is declared lost
+
+**Open.** Found by a model reviewer of the manual's limits.
+
+**Symptom.** A restore continues without an index pack once `KEY.lost` exists. A writer whose fingerprints that pack listed then resends, and its events are stored and acknowledged again.
+
+**Cause.** `WriterEntryRebuilder` derives writer entries from the remaining fingerprints. A writer without an entry looks like a new one.
+
+The lost pack is the only record of which writers are affected, so a refusal must cover every writer with its own sequences, new ones too, until the deduplication window has passed. That needs a stored mark for the stream, and a way for an operator to clear it. It was not built. A placeholder for a fingerprint object is skipped in the same way.
+
+**Test.** `BucketAuditTest.storesNoResendTwiceAfterAnIndexPackIsDeclaredLost`, which is expected to fail.
