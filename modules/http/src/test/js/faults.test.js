@@ -68,7 +68,7 @@ test("names an object store outage, and still shows totals, lag and other stream
     await page.locator("#lineage .tiered").waitFor();
     await page.fill("#stream-name", "other");
     await page.locator("#stream-list a").click();
-    await waitForText(page, "#stream-summary", "1 events");
+    await waitForText(page, "#stream-summary", "1 event ·");
     await waitForText(page, "#problems", "object_store_failing");
     await waitForText(page, "#health:not(.healthy)", "object store failing");
   } finally {

@@ -32,7 +32,7 @@ async function readAllPages(page) {
   let button = page.locator("#event-form [type=submit]");
   do {
     await button.click();
-    await waitForText(page, "#event-status", /^(\d+ events|events \d+ to \d+)$/);
+    await waitForText(page, "#event-status", /^(\d+ events?|events \d+ to \d+)$/);
     values.push(...(await getColumn(page, "events", VALUE_COLUMN)));
     button = page.getByRole("button", { name: "Next" });
   } while (await button.isVisible());
@@ -151,6 +151,9 @@ test("reads a time without an offset in the labelled zone of the axis", async (c
   await page.fill("#event-from", "2026-01-05 12:00");
   await page.fill("#event-to", "2026-01-05T13:00");
   assert.deepEqual(await readAllPages(page), [lines[1]]);
+  assert.deepEqual(await getColumn(page, "events", VALUE_COLUMN + 1), ["2026-01-05 12:30:00.000000"]);
+  await page.fill("#event-from", "start");
+  assert.deepEqual(await readAllPages(page), lines);
 });
 
 test("draws untiered data, empty segments, and each scaling at its time", async (context) => {
@@ -254,7 +257,7 @@ test("shows the events of a stream that was created again", async (context) => {
   await callApi("POST", "reused/events?key=k", "old event");
   const page = await openStream(context, "reused");
   await waitForText(page, "#events", "old event");
-  await waitForText(page, "#stream-summary", "1 events");
+  await waitForText(page, "#stream-summary", "1 event ·");
 
   // The page must notice the replacement without having seen the stream absent.
   await page.context().setOffline(true);
@@ -346,6 +349,63 @@ test("opens the only match on Enter, and says that its totals include expired ev
   await page.press("#stream-name", "Enter");
 
   await waitForText(page, "#stream-summary", "include expired events");
+});
+
+test("pages through one key that is in several partitions", async (context) => {
+  // ConsoleIT has stored 450 events of the key in each of 3 partitions.
+  const page = await openStream(context, "clicks");
+  await page.fill("#event-key", "same");
+
+  assert.deepEqual((await readAllPages(page)).sort(), createLines(1350, String).sort());
+  await waitForText(page, "#stream-summary", "1,350 events");
+});
+
+test("says that events have expired between two pages", async (context) => {
+  await callApi("PUT", "truncated");
+  await callApi("POST", "truncated/events?key=k", createLines(150, String).join("\n"));
+  const retained = createLines(120, (index) => `retained ${index}`);
+  await callApi("POST", "truncated/events?key=k", retained.join("\n"));
+  const events = await readApiEvents("truncated/events");
+  const page = await openStream(context, "truncated");
+  await waitForText(page, "#event-status", "events 1 to 100");
+  await callApi("POST", "truncated/truncate", { before: events[150].append_time });
+  await page.locator("#events tr").last().scrollIntoViewIfNeeded();
+
+  await page.getByRole("button", { name: "Next" }).press("Enter");
+  await waitForText(page, "#events", "retained");
+
+  assert.match((await page.locator("#event-status").textContent()) ?? "", /^events 1 to 100; .* have expired$/);
+  assert.deepEqual(await getColumn(page, "events", VALUE_COLUMN), retained.slice(0, 100));
+  assert.equal(await page.locator("#events").evaluate((list) => list.scrollTop), 0);
+  assert.equal(await page.locator(":focus").textContent(), "Next");
+});
+
+test("tells null and binary content from text, and shows each event in one line", async (context) => {
+  // ConsoleIT has stored the values.
+  const page = await openStream(context, "contents");
+  await waitForText(page, "#event-status", "6 events");
+
+  assert.deepEqual(await page.locator("#events .annotation").allTextContents(), ["null", "base64"]);
+  assert.deepEqual((await getColumn(page, "events", VALUE_COLUMN)).slice(2), [
+    "(null)",
+    "(base64) /w==",
+    "a↵b",
+    `${"x".repeat(198)}…`,
+  ]);
+
+  await page.fill("#event-key", "/w==");
+  await page.click("#event-form [type=submit]");
+  await waitForText(page, "#event-status", /^0 events; .*binary key/);
+});
+
+test("labels boundaries that have a long common prefix or are not ASCII", async (context) => {
+  const prefix = "customers/europe/germany/";
+  await callApi("PUT", "labelled", { split_at: [`${prefix}1`, `${prefix}2`, "zürich"] });
+  const page = await openStream(context, "labelled");
+  await page.locator("#lineage svg").waitFor();
+
+  const labels = await page.locator("#lineage text[x='142']").allTextContents();
+  assert.deepEqual(labels, ["(first key)", "…germany/1", "…germany/2", "zürich", "America/Denver"]);
 });
 
 test("closes an open event when its token is refused", async (context) => {

@@ -17,6 +17,7 @@ import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.StreamConfig;
 import java.io.File;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,6 +27,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -112,6 +114,7 @@ class ConsoleIT {
                     .all()
                     .get();
         }
+        produceKafkaRecords(admin);
 
         runBrowserTests("usage.test.js");
     }
@@ -120,6 +123,26 @@ class ConsoleIT {
     @Order(2)
     void reportsFailuresOfTheObjectStoreAndOfItsNode() throws IOException {
         runBrowserTests("faults.test.js");
+    }
+
+    /** The HTTP API can neither choose a partition nor store these values. */
+    private static void produceKafkaRecords(Admin admin) {
+        admin.createStream("clicks", StreamConfig.DEFAULT.withPartitions(3), List.of());
+        admin.createStream("contents", StreamConfig.DEFAULT.withPartitions(1), List.of());
+        try (var producer = KafkaClients.createForAdminToken(cluster).createProducer(Map.of())) {
+            for (int index = 0; index < 1350; index++) {
+                var _ = producer.send(new ProducerRecord<>("clicks", 2 - index / 450, "same", String.valueOf(index)));
+                if (index % 50 == 49) {
+                    producer.flush();
+                }
+            }
+            var _ = producer.send(new ProducerRecord<>("contents", "k", null));
+        }
+        try (EventWriter writer = client.createWriter("contents")) {
+            var _ = writer.append("k", new byte[] {(byte) 0xff});
+            Stream.of("(null)", "(base64) /w==", "a\nb", "x".repeat(198) + "😀😀")
+                    .forEach(value -> writer.append("k", value.getBytes(StandardCharsets.UTF_8)));
+        }
     }
 
     private static void runBrowserTests(String fileName) throws IOException {

@@ -87,10 +87,11 @@ async function fetchStatus(signal) {
   try {
     return await fetchJson("v1/cluster", {}, signal);
   } catch (error) {
+    const denied = error instanceof ApiError && error.status === 403;
     if (!signal.aborted) {
-      showUnknownStatus(error instanceof ApiError && error.status === 403 ? "" : "status unknown");
+      showUnknownStatus(denied ? "" : "status unknown");
     }
-    throw error;
+    throw denied ? new ApiError(403, "Only the cluster's health is hidden: it needs a token with --admin '*'.") : error;
   } finally {
     clearTimeout(timer);
   }

@@ -83,5 +83,19 @@ export function showTable(id, headings, rows) {
       element.append(cell instanceof Node ? cell : String(cell));
     }
   }
-  getElement(id).replaceChildren(table);
+  replaceContent(id, table);
+}
+
+/**
+ * Moves the keyboard's focus from a replaced link or button to the one at the same index.
+ *
+ * @param {string} id
+ * @param {Node[]} children
+ */
+export function replaceContent(id, ...children) {
+  const parent = getElement(id);
+  const listControls = () => [...parent.querySelectorAll("a, button")].filter((node) => node instanceof HTMLElement);
+  const focusIndex = listControls().findIndex((control) => control.contains(document.activeElement));
+  parent.replaceChildren(...children);
+  listControls()[focusIndex]?.focus({ preventScroll: true });
 }

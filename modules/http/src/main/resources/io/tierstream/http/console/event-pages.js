@@ -16,7 +16,7 @@ const SAMPLE_SIZE = 4 * PAGE_SIZE;
  * Returns the earliest events after `cursor`: one more than a page if there is another page. The result's selection has a
  * time in place of each duration ago, which would move between requests.
  *
- * The API has no order between keys, so its first events need not be the earliest. But they bound the append times of the
+ * The API has no order between segments, and one key can be in several partitions, so its first events need not be the earliest. But they bound the append times of the
  * earliest, and the read is repeated with that bound until it is complete.
  *
  * @param {string} path
@@ -44,7 +44,7 @@ export async function fetchPage(path, selection, cursor, signal) {
       earliest = [...earliest, ...events].sort(comparePositions).slice(0, PAGE_SIZE + 1);
     }
     const last = earliest[PAGE_SIZE];
-    if (query.limit === "" || readCount < Number(query.limit) || (last !== undefined && selection.key)) {
+    if (query.limit === "" || readCount < Number(query.limit)) {
       return { events: earliest, resolvedSelection };
     }
     if (last === undefined) {

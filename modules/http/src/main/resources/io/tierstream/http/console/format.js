@@ -6,6 +6,14 @@ export function formatCount(count) {
   return COMPACT.format(count);
 }
 
+/**
+ * @param {number} count
+ * @param {string} noun in the singular
+ */
+export function formatQuantity(count, noun) {
+  return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+}
+
 /** @param {number} byteCount */
 export function formatBytes(byteCount) {
   const unitIndex = Math.floor(Math.log10(Math.max(1, byteCount)) / 3);
@@ -17,7 +25,7 @@ export function formatBytes(byteCount) {
  * @param {number} maxLength
  */
 export function truncateText(text, maxLength) {
-  return text.length > maxLength ? `${text.slice(0, maxLength - 1)}…` : text;
+  return text.length > maxLength ? `${text.slice(0, maxLength - 1).replace(/\p{Surrogate}$/u, "")}…` : text;
 }
 
 /** @param {unknown} error */

@@ -1,7 +1,7 @@
 // Draws segments as rectangles: keys from top to bottom, with equal space for each boundary, and time from left to right.
 
 import { createSvg, getElement } from "./dom.js";
-import { formatBytes, formatCount, truncateText } from "./format.js";
+import { formatBytes, formatQuantity, truncateText } from "./format.js";
 import { formatClockTime, formatDateTime, TIME_ZONE } from "./time.js";
 
 /**
@@ -17,6 +17,7 @@ const LEFT = 150;
 const TOP = 8;
 const BOTTOM = HEIGHT - 20;
 const LABEL_HEIGHT = 14;
+const MAX_LABEL_LENGTH = 22;
 const MIN_MARKED_HEIGHT = 6;
 const MIN_DATA_WIDTH = 6;
 
@@ -90,10 +91,10 @@ export function showLineage(lineage, minStartTime) {
     }
   }
   const labelInterval = Math.ceil(LABEL_HEIGHT / rowHeight);
-  for (const [boundary, y] of [...yByBoundary].filter((_, index) => index % labelInterval === 0)) {
-    svg.append(
-      createSvg("text", { x: LEFT - 8, y: y + 4, "text-anchor": "end" }, truncateText(boundary, 22) || "(first key)"),
-    );
+  const labelled = [...yByBoundary].filter((_, index) => index % labelInterval === 0);
+  const labels = formatLabels(labelled.map(([boundary]) => formatBoundary(boundary)));
+  for (const [index, [, y]] of labelled.entries()) {
+    svg.append(createSvg("text", { x: LEFT - 8, y: y + 4, "text-anchor": "end" }, labels[index] || "(first key)"));
   }
   for (const [index, anchor] of ["start", "middle", "middle", "middle", "end"].entries()) {
     const time = startTime + (index / 4) * (endTime - startTime);
@@ -150,6 +151,42 @@ function findSealTime(segment) {
 }
 
 /**
+ * Decodes the escapes of each non-ASCII character.
+ *
+ * @param {string} boundary with \xNN escapes
+ */
+function formatBoundary(boundary) {
+  return boundary.replace(/\\x[c-f][0-9a-f](\\x[89ab][0-9a-f])+/gi, (escapes) => {
+    try {
+      return decodeURIComponent(escapes.replaceAll("\\x", "%"));
+    } catch {
+      return escapes; // Not UTF-8.
+    }
+  });
+}
+
+/**
+ * Shortens each boundary to a part that includes the character in which it differs from its most similar neighbor.
+ *
+ * @param {string[]} boundaries in key order
+ */
+function formatLabels(boundaries) {
+  return boundaries.map((boundary, index) => {
+    const characters = [...boundary];
+    const commonLength = Math.max(
+      ...[boundaries[index - 1], boundaries[index + 1]].map((neighbor = "") => {
+        const others = [...neighbor];
+        const differenceIndex = characters.findIndex((character, at) => character !== others[at]);
+        return differenceIndex < 0 ? characters.length : differenceIndex;
+      }),
+    );
+    return characters.length <= MAX_LABEL_LENGTH || commonLength < MAX_LABEL_LENGTH - 1
+      ? truncateText(boundary, MAX_LABEL_LENGTH)
+      : truncateText(`…${characters.slice(commonLength - 8).join("")}`, MAX_LABEL_LENGTH);
+  });
+}
+
+/**
  * Returns the distinct boundaries in the order of their bytes.
  *
  * @param {string[]} boundaries with \xNN escapes
@@ -194,8 +231,8 @@ function createMarks({ segment, parents }, x, y, height) {
 function describeLifetime({ segment, endTime, byteRate }) {
   return [
     `Segment ${segment.id}, ${segment.successor_ids.length > 0 ? `sealed at ${formatDateTime(endTime)}` : "active"}`,
-    `${segment.start || "(first key)"} to ${segment.end ?? "(last key)"}`,
-    `${formatCount(segment.event_count)} events, ${formatCount(segment.tiered_event_count)} in object storage`,
+    `${formatBoundary(segment.start) || "(first key)"} to ${formatBoundary(segment.end ?? "(last key)")}`,
+    `${formatQuantity(segment.event_count, "event")}, ${segment.tiered_event_count.toLocaleString("en")} in object storage`,
     `${formatBytes(segment.appended_bytes)}, on average ${formatBytes(byteRate)}/s`,
   ].join("\n");
 }

@@ -1,6 +1,6 @@
 import { ApiError, fetchJson, getStreamPath } from "./api.js";
 import { getElement, getSelect, showTable } from "./dom.js";
-import { formatBytes, formatCount } from "./format.js";
+import { formatBytes, formatQuantity } from "./format.js";
 import { showLineage } from "./lineage.js";
 import { Panel } from "./panel.js";
 
@@ -78,8 +78,8 @@ async function refreshSummary(streamPath, signal) {
   });
   getElement("stream-summary").textContent = [
     `${stream.routing}, epoch ${stream.epoch}`,
-    `${stream.active_segment_count} active segments`,
-    `${formatCount(stream.event_count)} events`,
+    formatQuantity(stream.active_segment_count, "active segment"),
+    formatQuantity(stream.event_count, "event"),
     `${formatBytes(stream.appended_bytes)} appended${stream.start_time === undefined ? "" : " (both include expired events)"}`,
     `${formatBytes(stream.stored_bytes)} stored`,
     `${formatBytes(stream.untiered_bytes)} untiered`,

@@ -30,6 +30,11 @@ export function formatApiTime(apiTime) {
   return formatDateTime(Date.parse(apiTime)) + apiTime.slice(-".000000Z".length, -1);
 }
 
+/** @param {string} time in UTC with up to six fraction digits */
+export function padFraction(time) {
+  return time.replace(/(?:\.(\d+))?Z$/, (_, digits = "") => `.${digits.padEnd(6, "0")}Z`);
+}
+
 /** @param {string} apiTime in UTC with six fraction digits */
 export function addMicrosecond(apiTime) {
   const micros = Number(apiTime.slice(-4, -1)) + 1;
