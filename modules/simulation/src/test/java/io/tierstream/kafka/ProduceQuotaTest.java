@@ -16,6 +16,7 @@ import io.tierstream.kafka.produce.ProducePipeline;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.StreamConfig;
+import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -158,6 +159,33 @@ class ProduceQuotaTest {
 
         assertThat(listeners.readValues()).filteredOn(value -> value > 0).hasSize(expectedRecordCount);
         assertThat(error).isEqualTo(expectedError);
+    }
+
+    @Test
+    void admitsANewProducerBesideManyThatAreAheadOfTheQuota() {
+        assertNewProducerIsAdmitted(900);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "many-producers-over-quota-block-all", message = "the first batch of a new producer")
+    void admitsANewProducerBeyondTheLimitOnDebts() {
+        assertNewProducerIsAdmitted(1100);
+    }
+
+    private void assertNewProducerIsAdmitted(int otherProducerCount) {
+        recreateTopic(3);
+        listeners.awaitResult(listeners.admin.updateStream(TOPIC, new StreamUpdate(null, null, null, null, 100L)));
+        listeners.world.runFor(Duration.ofSeconds(2));
+        IntStream.rangeClosed(1, otherProducerCount)
+                .mapToObj(index -> listeners.sendBatch(0, (long) index << 12, 0, 0, List.of(0)))
+                .toList()
+                .forEach(result -> assertThat(listeners.awaitResult(result)).isEqualTo(Errors.NONE));
+        listeners.world.runFor(Duration.ofSeconds(1));
+
+        assertThat(listeners.awaitResult(
+                        listeners.sendBatch(0, 0, 0, List.of(8)).exceptionally(_ -> Errors.REQUEST_TIMED_OUT)))
+                .as("the first batch of a new producer")
+                .isEqualTo(Errors.NONE);
     }
 
     @Test
