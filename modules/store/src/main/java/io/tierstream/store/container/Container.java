@@ -313,13 +313,16 @@ public final class Container implements ContainerLog.Listener {
 
     private void reportStatus() {
         String awaited = log.getAwaitedCondition();
+        if (awaited.isEmpty()) {
+            awaited = services == null ? manifestLoader.getAwaitedCondition() : getAwaitedComparison();
+        }
         statusListener.accept(new ContainerStatus(
                 ownership.containerId(),
                 ownership.epoch(),
                 ready,
                 state.getActiveSegmentCount(),
                 state.getUntieredBytes(),
-                awaited.isEmpty() && services != null ? getAwaitedComparison() : awaited));
+                awaited));
     }
 
     private String getAwaitedComparison() {

@@ -12,6 +12,7 @@ import io.tierstream.store.index.BucketClient;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.state.ContainerState;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -20,12 +21,21 @@ import org.slf4j.LoggerFactory;
 /** Gives a container the state of its newest manifest, when it first runs in a restored generation. Confined to its loop. */
 public final class ManifestLoader {
     private static final Logger LOGGER = LoggerFactory.getLogger(ManifestLoader.class);
+
+    /** A cluster has this level only once all nodes have left the releases whose restores no view shows. */
+    private static final int TRACKED_RESTORE_LEVEL = 4;
+
     private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final EventLoop loop;
     private final BucketClient bucket;
     private final Ownership ownership;
     private final boolean manifestRequired;
+
+    /** Whether the container was added after the restore had finished, so that it has no manifest and needs no bucket. */
+    private final boolean addedAfterRestore;
+
+    private boolean loading;
 
     public ManifestLoader(EventLoop loop, BucketClient bucket, Ownership ownership, ClusterView view) {
         this.loop = loop;
@@ -34,6 +44,11 @@ public final class ManifestLoader {
         PendingRestore restore = view.pendingRestore();
         this.manifestRequired =
                 restore != null && restore.manifestContainerIds().contains(ownership.containerId());
+        // An added container starts with this epoch. One of an untracked restore has it before the upgrade is
+        // finalized.
+        this.addedAfterRestore = restore == null
+                && view.featureLevel() >= TRACKED_RESTORE_LEVEL
+                && ownership.epoch() % Generations.LOST_ID_COUNT == 1;
     }
 
     /** Returns whether the recovered state still lacks the manifest. */
@@ -46,10 +61,15 @@ public final class ManifestLoader {
      * and tables are not those of the bucket. It must log a checkpoint before any other record.
      */
     public void loadManifest(Consumer<ContainerState> callback) {
+        loading = true;
         Tasks.handleOutcome(
                 loop,
-                CatalogManifest.readNewest(bucket, ownership.containerId()).thenApply(this::checkPresence),
+                addedAfterRestore
+                        ? CompletableFuture.completedFuture(Optional.<CatalogManifest>empty())
+                        : CatalogManifest.readNewest(bucket, ownership.containerId())
+                                .thenApply(this::checkPresence),
                 manifest -> {
+                    loading = false;
                     var state = new ContainerState();
                     manifest.ifPresent(found -> state.applyRecord(found.createTieredCheckpoint(), 0, loop.getNanos()));
                     state.getRetention()
@@ -66,6 +86,11 @@ public final class ManifestLoader {
                             error.getMessage());
                     loop.schedule(RETRY_DELAY_NANOS, () -> loadManifest(callback));
                 });
+    }
+
+    /** Returns what the container awaits, or an empty string. */
+    public String getAwaitedCondition() {
+        return loading ? "the load of the manifest from the object store, after a restore" : "";
     }
 
     public void close() {
