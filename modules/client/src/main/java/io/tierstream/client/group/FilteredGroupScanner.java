@@ -1,5 +1,6 @@
 package io.tierstream.client.group;
 
+import io.tierstream.client.Event;
 import io.tierstream.client.GroupStart;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.cluster.ClusterClient;
@@ -10,23 +11,34 @@ import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.GroupMessage.GroupFilter;
 import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
 import io.tierstream.protocol.message.GroupMessage.GroupSummary;
+import io.tierstream.protocol.message.GroupMessage.PendingSkip;
 import io.tierstream.protocol.message.GroupMessage.SegmentState;
 import io.tierstream.protocol.message.GroupMessage.SkipExcludedEvents;
+import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.EventTimeRanges;
+import io.tierstream.protocol.model.SegmentInfo;
+import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Timer;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Reads, for each filtered group of a stream, its unprocessed events that are about to expire. If the filter excludes all of them,
- * the group skips them. Nothing could tell that after their deletion. Confined to its cluster client's loop.
+ * Reads, for each filtered group of a stream, its unprocessed events that are about to expire. The group skips those that the
+ * filter excludes, once it has committed the others. Nothing could tell them apart after their deletion. Confined to its cluster client's loop.
  */
 public final class FilteredGroupScanner {
+    private static final int PENDING_SKIP_FEATURE_LEVEL = 5;
     private static final long BUFFER_BYTES = 16 << 20;
     private static final long GROUP_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -63,19 +75,44 @@ public final class FilteredGroupScanner {
         if (filter == null || filter.equals(GroupFilter.ALL) || group.findFromMicros() >= timeMicros) {
             return CompletableFuture.completedFuture(null);
         }
+        PendingSkip pending = group.pendingSkip();
+        if (pending != null && pending.timeMicros() >= timeMicros) {
+            return CompletableFuture.completedFuture(null);
+        }
+        // Without members, nobody can commit expired events, so the read starts at those and fails.
+        long fromMicros = pending == null || group.members().isEmpty()
+                ? group.findFromMicros()
+                : Math.max(group.findFromMicros(), pending.timeMicros());
         var cut = GroupStart.Cut.ofStream(
                 stream.getStream(),
                 group.segments().stream().map(SegmentState::position).toList(),
-                group.findFromMicros());
-        var canSkip = new CompletableFuture<Boolean>();
-        searchEvent(
-                stream.getStream().name(),
-                createOptions(filter).withFromCut(cut).withToTime(convertTime(timeMicros)),
-                canSkip);
-        scheduleGroupCheck(stream, group, canSkip);
-        return canSkip.thenCompose(allExcluded -> allExcluded
-                ? stream.sendCommand(new SkipExcludedEvents(group.group(), group.startGeneration(), timeMicros))
-                : CompletableFuture.completedFuture(null));
+                fromMicros);
+        return fetchMaxPositionCount().thenCompose(maxPositionCount -> {
+            var canSkip = new CompletableFuture<Boolean>();
+            var collector = new EndCollector(maxPositionCount, canSkip);
+            readEvents(
+                    stream.getStream().name(),
+                    createOptions(filter).withFromCut(cut).withToTime(convertTime(timeMicros)),
+                    collector);
+            scheduleGroupCheck(stream, group, canSkip);
+            return canSkip.thenCompose(complete -> complete
+                    ? stream.sendCommand(new SkipExcludedEvents(
+                            group.group(),
+                            group.startGeneration(),
+                            timeMicros,
+                            pending == null && collector.ends.isEmpty() ? null : List.copyOf(collector.ends.values())))
+                    : CompletableFuture.completedFuture(null));
+        });
+    }
+
+    /** Returns 0 below the feature level of a {@link PendingSkip}. The known view may precede the end of an upgrade. */
+    private CompletableFuture<Integer> fetchMaxPositionCount() {
+        ClusterView knownView = cluster.getViewTracker().getView();
+        return (knownView.featureLevel() >= PENDING_SKIP_FEATURE_LEVEL
+                        ? CompletableFuture.completedFuture(knownView)
+                        : cluster.fetchView(Duration.ofNanos(cluster.getRequestTimeoutNanos())))
+                .thenApply(
+                        view -> view.featureLevel() >= PENDING_SKIP_FEATURE_LEVEL ? PendingSkip.MAX_POSITION_COUNT : 0);
     }
 
     /** Ends the scan once the group has been reset or deleted, since the coordinator would ignore its result. */
@@ -94,28 +131,53 @@ public final class FilteredGroupScanner {
         var unused = canSkip.whenComplete((ignoredResult, ignoredError) -> timer.cancel());
     }
 
-    /** Completes {@code isEmpty} with whether {@code options} select no event. The read stops at any completion of it. */
-    private void searchEvent(String streamName, ReaderOptions options, CompletableFuture<Boolean> isEmpty) {
-        var listener = new StreamReader.Listener() {
-            @Override
-            public void onEvents(EventBatch batch) {
-                isEmpty.complete(false);
-            }
+    /** The read stops at any completion of the collector's result. */
+    private void readEvents(String streamName, ReaderOptions options, EndCollector collector) {
+        var unused = StreamReader.open(cluster, workers, streamName, options, collector)
+                .thenCompose(reader -> collector.result.whenCompleteAsync(
+                        (ignoredResult, ignoredError) -> reader.close(), cluster.getLoop()))
+                .exceptionally(collector.result::completeExceptionally);
+    }
 
-            @Override
-            public void onEnd() {
-                isEmpty.complete(true);
-            }
+    /** Finds the end of each segment's selected events. {@code result} is false if more than {@code maxCount} segments have any. */
+    private static final class EndCollector implements StreamReader.Listener {
+        final Map<Long, SegmentPosition> ends = new TreeMap<>();
+        final CompletableFuture<Boolean> result;
+        private final Map<Long, SegmentInfo> segmentsById = new HashMap<>();
+        private final int maxCount;
 
-            @Override
-            public void onFailure(TierstreamException error) {
-                isEmpty.completeExceptionally(error);
+        EndCollector(int maxCount, CompletableFuture<Boolean> result) {
+            this.maxCount = maxCount;
+            this.result = result;
+        }
+
+        @Override
+        public void onSegmentStart(SegmentInfo segment) {
+            segmentsById.put(segment.segmentId(), segment);
+        }
+
+        @Override
+        public void onEvents(EventBatch batch) {
+            for (Event event : batch.events()) {
+                SegmentInfo segment = Objects.requireNonNull(segmentsById.get(event.segmentId()));
+                ends.put(segment.segmentId(), new SegmentPosition(segment, event.offset() + 1));
             }
-        };
-        var unused = StreamReader.open(cluster, workers, streamName, options, listener)
-                .thenCompose(reader ->
-                        isEmpty.whenCompleteAsync((ignoredResult, ignoredError) -> reader.close(), cluster.getLoop()))
-                .exceptionally(isEmpty::completeExceptionally);
+            if (ends.size() > maxCount) {
+                result.complete(false);
+            } else {
+                batch.releaseAction().run();
+            }
+        }
+
+        @Override
+        public void onEnd() {
+            result.complete(true);
+        }
+
+        @Override
+        public void onFailure(TierstreamException error) {
+            result.completeExceptionally(error);
+        }
     }
 
     private static ReaderOptions createOptions(GroupFilter filter) {

@@ -16,6 +16,7 @@ import io.tierstream.protocol.message.GroupMessage.Assignment;
 import io.tierstream.protocol.message.GroupMessage.Grant;
 import io.tierstream.protocol.message.GroupMessage.GroupFilter;
 import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
+import io.tierstream.protocol.message.GroupMessage.PendingSkip;
 import io.tierstream.protocol.message.GroupMessage.Progress;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.model.ErrorCode;
@@ -353,8 +354,11 @@ final class MemberAssignment implements SegmentReader.Listener {
 
     /** Replaces the failed reader by one that continues after the polled events, or fails with {@code error} if it would too. */
     private void restartReading(GroupSnapshot group, TierstreamException error) {
-        long skipBeforeMicros = Objects.requireNonNullElse(group.skipBeforeMicros(), Long.MIN_VALUE);
-        if (stopped || skipBeforeMicros <= restartMicros) {
+        long skipBeforeMicros = findSkipBeforeMicros(group);
+        boolean advancesSegment = segments.values().stream()
+                .anyMatch(segment ->
+                        segment.generation > group.startGeneration() && segment.fromMicros < skipBeforeMicros);
+        if (stopped || (skipBeforeMicros <= restartMicros && !advancesSegment)) {
             failReading(error);
             return;
         }
@@ -376,6 +380,20 @@ final class MemberAssignment implements SegmentReader.Listener {
                 skipper.startSegment(segment);
             }
         }
+    }
+
+    /** A pending skip already holds for a member that has polled all the selected events of its own segments. */
+    private long findSkipBeforeMicros(GroupSnapshot group) {
+        long skipBeforeMicros = Objects.requireNonNullElse(group.skipBeforeMicros(), Long.MIN_VALUE);
+        PendingSkip pending = group.pendingSkip();
+        return pending != null && pending.requiredPositions().stream().noneMatch(this::hasUnpolledEventsBefore)
+                ? Math.max(skipBeforeMicros, pending.timeMicros())
+                : skipBeforeMicros;
+    }
+
+    private boolean hasUnpolledEventsBefore(SegmentPosition position) {
+        AssignedSegment segment = segments.get(position.getSegmentId());
+        return segment != null && segment.polledOffset < position.offset();
     }
 
     private void failReading(TierstreamException error) {

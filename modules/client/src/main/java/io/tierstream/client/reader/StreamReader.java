@@ -60,6 +60,9 @@ public final class StreamReader {
             return false;
         }
 
+        /** Precedes the events of {@code segment}. */
+        default void onSegmentStart(SegmentInfo segment) {}
+
         /** Every selected event has been passed to {@link #onEvents}. */
         void onEnd();
 
@@ -184,11 +187,16 @@ public final class StreamReader {
         Map<Long, Long> offsets = start.getOffsets();
         frontier.getSegments().stream()
                 .filter(frontier::isReadable)
-                .forEach(segment -> segments.startSegment(segment, offsets.getOrDefault(segment.segmentId(), 0L)));
+                .forEach(segment -> startSegment(segment, offsets.getOrDefault(segment.segmentId(), 0L)));
         if (endCut == null && filter.getTimes().toMicros() != Long.MAX_VALUE) {
             awaitEndTime();
             measureClockLag();
         }
+    }
+
+    private void startSegment(SegmentInfo segment, long offset) {
+        listener.onSegmentStart(segment);
+        segments.startSegment(segment, offset);
     }
 
     private void measureClockLag() {
@@ -269,7 +277,7 @@ public final class StreamReader {
                 cutTracker.finishSegment(segment, successors);
                 frontier.finishSegment(segment, successors).stream()
                         .filter(frontier::isReadable)
-                        .forEach(successor -> segments.startSegment(successor, 0));
+                        .forEach(successor -> startSegment(successor, 0));
             }
             if (!segments.isReading()) {
                 close();

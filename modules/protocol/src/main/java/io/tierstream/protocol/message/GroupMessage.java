@@ -161,9 +161,25 @@ public sealed interface GroupMessage extends Message {
     /**
      * Tells the coordinator that no unprocessed event before {@code timeMicros} passes the group's filter. It has no effect if
      * the group's {@code startGeneration} has changed. The result is {@code Success}.
+     *
+     * @param requiredPositions if not null, that holds only once the group has reached these and those of its {@link PendingSkip}
      */
     @TypeId(905)
-    record SkipExcludedEvents(GroupKey group, long startGeneration, long timeMicros) implements GroupRequest {}
+    record SkipExcludedEvents(
+            GroupKey group,
+            long startGeneration,
+            long timeMicros,
+            @Since(5) @Nullable List<SegmentPosition> requiredPositions)
+            implements GroupRequest {}
+
+    /**
+     * A {@link SkipExcludedEvents} that waits for commits, since a member may hold selected events when they expire.
+     *
+     * @param requiredPositions for each segment that has unprocessed, selected events before {@code timeMicros}, their end
+     */
+    record PendingSkip(long timeMicros, List<SegmentPosition> requiredPositions) {
+        public static final int MAX_POSITION_COUNT = 10_000;
+    }
 
     /**
      * Moves a group past the segments that a truncation before format 4 has removed, which precede {@code rootSegments}. It has
@@ -214,7 +230,8 @@ public sealed interface GroupMessage extends Message {
             // That of the cut to which the group was reset, which bounds the filter of the first member.
             @Since(4) @Nullable GroupFilter startFilter,
             // The greatest time of a SkipExcludedEvents since startGeneration.
-            @Since(4) @Nullable Long skipBeforeMicros)
+            @Since(4) @Nullable Long skipBeforeMicros,
+            @Since(value = 5, ignorable = true) @Nullable PendingSkip pendingSkip)
             implements GroupMessage {
         /** Returns a filter that selects every event that any present or later member selects, or null if there is none. */
         public @Nullable GroupFilter findWidestFilter() {

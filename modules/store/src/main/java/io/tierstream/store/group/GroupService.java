@@ -13,6 +13,7 @@ import io.tierstream.protocol.message.GroupMessage.LeaveGroup;
 import io.tierstream.protocol.message.GroupMessage.ListGroups;
 import io.tierstream.protocol.message.GroupMessage.MemberHeartbeat;
 import io.tierstream.protocol.message.GroupMessage.MemberMessage;
+import io.tierstream.protocol.message.GroupMessage.PendingSkip;
 import io.tierstream.protocol.message.GroupMessage.ReportProgress;
 import io.tierstream.protocol.message.GroupMessage.ResetGroup;
 import io.tierstream.protocol.message.GroupMessage.SegmentState;
@@ -161,7 +162,7 @@ public final class GroupService {
                             true, positions, group.findStartTime(), group.getFilter(), group.getStartFilter()));
             Long skipBeforeMicros = group.getSkipBeforeMicros();
             if (skipBeforeMicros != null) { // The rewind has passed only lost events.
-                log.appendRecord(group.getKey(), new ExcludedEventsSkipped(skipBeforeMicros));
+                log.appendRecord(group.getKey(), new ExcludedEventsSkipped(skipBeforeMicros, null));
             }
         }
     }
@@ -348,9 +349,20 @@ public final class GroupService {
 
     private void skipExcludedEvents(SkipExcludedEvents request) {
         GroupState group = catalog.getGroup(request.group());
+        PendingSkip pending = group.findPendingSkip();
+        List<SegmentPosition> positions = request.requiredPositions();
+        if (pending != null
+                && positions != null
+                && Stream.concat(pending.requiredPositions().stream(), positions.stream())
+                                .mapToLong(SegmentPosition::getSegmentId)
+                                .distinct()
+                                .count()
+                        > PendingSkip.MAX_POSITION_COUNT) {
+            return;
+        }
         if (group.getStartGeneration() == request.startGeneration()
                 && request.timeMicros() > Objects.requireNonNullElse(group.getSkipBeforeMicros(), Long.MIN_VALUE)) {
-            log.appendRecord(request.group(), new ExcludedEventsSkipped(request.timeMicros()));
+            log.appendRecord(request.group(), new ExcludedEventsSkipped(request.timeMicros(), positions));
         }
     }
 

@@ -53,6 +53,7 @@ public final class GroupCatalog {
                         createSegments(positions, startTime),
                         filter,
                         startFilter,
+                        null,
                         null));
             }
             case GroupDeleted _ ->
@@ -64,8 +65,8 @@ public final class GroupCatalog {
                 getGroup(key).addMember(member, filter);
             case ExpiredSegmentsSkipped(List<SegmentInfo> startSegments) ->
                 getGroup(key).skipExpiredSegments(startSegments);
-            case GroupRecord.ExcludedEventsSkipped(long timeMicros) ->
-                getGroup(key).setSkipBeforeMicros(timeMicros);
+            case GroupRecord.ExcludedEventsSkipped(long timeMicros, List<SegmentPosition> requiredPositions) ->
+                getGroup(key).skipExcludedEvents(timeMicros, requiredPositions);
             case MemberRemoved(long memberId) -> getGroup(key).removeMember(memberId);
             case SegmentsAssigned(long memberId, List<Long> segmentIds) ->
                 getGroup(key).assignSegments(memberId, segmentIds, ++generation);

@@ -3,6 +3,7 @@ package io.tierstream.store.state;
 import io.tierstream.protocol.message.GroupMessage.GroupFilter;
 import io.tierstream.protocol.message.GroupMessage.MemberInfo;
 import io.tierstream.protocol.message.GroupMessage.Progress;
+import io.tierstream.protocol.message.GroupMessage.SkipExcludedEvents;
 import io.tierstream.protocol.message.GroupMessage.StartTime;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
@@ -47,7 +48,8 @@ public sealed interface GroupRecord {
     @TypeId(7)
     record ExpiredSegmentsSkipped(List<SegmentInfo> startSegments) implements GroupRecord {}
 
-    /** Records that no unprocessed event before {@code timeMicros} passes the group's filter. */
+    /** Records that no unprocessed event before {@code timeMicros} passes the group's filter; see {@link SkipExcludedEvents}. */
     @TypeId(906)
-    record ExcludedEventsSkipped(long timeMicros) implements GroupRecord {}
+    record ExcludedEventsSkipped(
+            long timeMicros, @Since(5) @Nullable List<SegmentPosition> requiredPositions) implements GroupRecord {}
 }

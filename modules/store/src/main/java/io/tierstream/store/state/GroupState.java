@@ -4,6 +4,7 @@ import io.tierstream.protocol.message.GroupMessage.GroupFilter;
 import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
 import io.tierstream.protocol.message.GroupMessage.MemberInfo;
+import io.tierstream.protocol.message.GroupMessage.PendingSkip;
 import io.tierstream.protocol.message.GroupMessage.Progress;
 import io.tierstream.protocol.message.GroupMessage.SegmentState;
 import io.tierstream.protocol.message.GroupMessage.StartTime;
@@ -49,6 +50,12 @@ public final class GroupState {
     private @Nullable Long skipBeforeMicros;
     private long boundaryBytes;
 
+    /** By segment id, the positions of the {@link PendingSkip} that the group has not reached. Empty if there is none. */
+    private final Map<Long, SegmentPosition> requiredPositions = new TreeMap<>();
+
+    private long pendingSkipMicros = Long.MIN_VALUE;
+    private long requiredBoundaryBytes;
+
     GroupState(GroupSnapshot snapshot) {
         key = snapshot.group();
         startGeneration = snapshot.startGeneration();
@@ -59,6 +66,10 @@ public final class GroupState {
         frontier = createFrontier(snapshot.segments());
         snapshot.members().forEach(member -> members.put(member.memberId(), member));
         snapshot.segments().forEach(this::putSegment);
+        PendingSkip pending = snapshot.pendingSkip();
+        if (pending != null) {
+            skipExcludedEvents(pending.timeMicros(), pending.requiredPositions());
+        }
     }
 
     public GroupKey getKey() {
@@ -86,6 +97,12 @@ public final class GroupState {
     /** Returns a time before which no unprocessed event passes the filter, or null. */
     public @Nullable Long getSkipBeforeMicros() {
         return skipBeforeMicros;
+    }
+
+    public @Nullable PendingSkip findPendingSkip() {
+        return requiredPositions.isEmpty()
+                ? null
+                : new PendingSkip(pendingSkipMicros, List.copyOf(requiredPositions.values()));
     }
 
     public Collection<MemberInfo> getMembers() {
@@ -180,7 +197,7 @@ public final class GroupState {
     }
 
     public GroupSize getSize() {
-        return computeSize(key, segments.size(), boundaryBytes);
+        return computeSize(key, segments.size() + requiredPositions.size(), boundaryBytes + requiredBoundaryBytes);
     }
 
     public GroupSnapshot createSnapshot() {
@@ -192,7 +209,8 @@ public final class GroupState {
                 List.copyOf(segments.values()),
                 filter,
                 startFilter,
-                skipBeforeMicros);
+                skipBeforeMicros,
+                findPendingSkip());
     }
 
     void addMember(MemberInfo member, @Nullable GroupFilter memberFilter) {
@@ -216,10 +234,51 @@ public final class GroupState {
                 .mapToLong(state -> countBoundaryBytes(state.position().segment()))
                 .sum();
         List.copyOf(segments.values()).forEach(this::putSegment);
+        List.copyOf(requiredPositions.keySet()).forEach(this::removeReachedPosition);
     }
 
-    void setSkipBeforeMicros(long timeMicros) {
-        skipBeforeMicros = timeMicros;
+    /** Takes effect at once if {@code positions} is null, and otherwise when the group has reached them and all earlier ones. */
+    void skipExcludedEvents(long timeMicros, @Nullable List<SegmentPosition> positions) {
+        if (positions != null) {
+            positions.stream().filter(position -> !hasReached(position)).forEach(this::addRequiredPosition);
+        }
+        if (positions == null || requiredPositions.isEmpty()) {
+            raiseSkipBeforeMicros(timeMicros);
+        } else {
+            pendingSkipMicros = Math.max(pendingSkipMicros, timeMicros);
+        }
+    }
+
+    private void addRequiredPosition(SegmentPosition position) {
+        SegmentPosition previous = requiredPositions.get(position.getSegmentId());
+        if (previous == null) {
+            requiredBoundaryBytes += countBoundaryBytes(position.segment());
+        }
+        if (previous == null || previous.offset() < position.offset()) {
+            requiredPositions.put(position.getSegmentId(), position);
+        }
+    }
+
+    private void removeReachedPosition(long segmentId) {
+        SegmentPosition position = requiredPositions.get(segmentId);
+        if (position != null && hasReached(position)) {
+            requiredPositions.remove(segmentId);
+            requiredBoundaryBytes -= countBoundaryBytes(position.segment());
+            if (requiredPositions.isEmpty()) {
+                raiseSkipBeforeMicros(pendingSkipMicros);
+            }
+        }
+    }
+
+    private boolean hasReached(SegmentPosition position) {
+        SegmentState state = segments.get(position.getSegmentId());
+        return state == null
+                ? frontier.hasFinished(position.segment())
+                : state.position().offset() >= position.offset();
+    }
+
+    private void raiseSkipBeforeMicros(long timeMicros) {
+        skipBeforeMicros = Math.max(Objects.requireNonNullElse(skipBeforeMicros, Long.MIN_VALUE), timeMicros);
     }
 
     void removeMember(long memberId) {
@@ -235,6 +294,11 @@ public final class GroupState {
     }
 
     void saveProgress(Progress progress) {
+        savePosition(progress);
+        removeReachedPosition(progress.segmentId());
+    }
+
+    private void savePosition(Progress progress) {
         SegmentState previous = getSegment(progress.segmentId()).raiseMaxEventTime(progress.maxEventTimeMicros());
         SegmentInfo segment = previous.position().segment();
         if (progress.successors().isEmpty()) {
