@@ -9,6 +9,9 @@ producer, can still fail the first batches, as a Kafka broker does until its met
 
 The first attempt made the first request of every connection wait. That closes the 2 s too, but delayed a reconnecting producer by 1 s whenever the controller was unreachable, and two fault tests showed it.
 
-**Test.** `UnsequencedProduceTest.storesTheFirstBatchOfANewConnectionInARecreatedTopic`.
+The second attempt noted a silent controller for each topic. A model tester of this fix found `controller-outage-stalls-producer-per-topic`: without voters, a producer of 120 topics waited 1 s for each in turn, up to 35 s.
+An overdue lookup of any stream now ends the wait of all.
+
+**Tests.** `UnsequencedProduceTest.storesTheFirstBatchOfANewConnectionInARecreatedTopic` and `onlyOneTopicWaitsForASilentController`.
 
 **Cost.** One round trip to the controller for a topic's first batch after 2 s without one on that event loop, and once up to 1 s when the controller stops answering. Not measured.

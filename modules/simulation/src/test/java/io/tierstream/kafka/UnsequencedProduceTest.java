@@ -3,13 +3,18 @@ package io.tierstream.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.kafka.produce.ProducePipeline;
+import io.tierstream.kafka.produce.ProduceRequests;
+import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,6 +70,36 @@ class UnsequencedProduceTest {
 
         assertThat(response.errorCode()).isZero();
         assertThat(listeners.readValues()).containsExactly(0);
+    }
+
+    /** A connection admits one request at a time, so the waits of its topics would add up. */
+    @Test
+    void onlyOneTopicWaitsForASilentController() {
+        listeners = new SimulatedListeners(1, true);
+        List<String> topics = List.of("a", "b", "c", "d");
+        for (String topic : topics) {
+            listeners.awaitResult(listeners.admin.createStream(topic, StreamConfig.DEFAULT, List.of()));
+            admitBatch(topic);
+        }
+        listeners.world.runFor(Duration.ofSeconds(5));
+        listeners.isolateListener(0);
+
+        long startNanos = listeners.client.getLoop().getNanos();
+        topics.forEach(this::admitBatch);
+
+        assertThat(Duration.ofNanos(listeners.client.getLoop().getNanos() - startNanos))
+                .isLessThan(Duration.ofMillis(1500));
+    }
+
+    private void admitBatch(String topic) {
+        var request = new ProduceRequestData().setAcks((short) -1);
+        request.topicData().add(new TopicProduceData().setName(topic));
+        var pipeline = new ProducePipeline(new SplittableRandom(1));
+        var layouts = listeners.awaitResult(listeners.callListener(
+                0, context -> new ProduceRequests(context, pipeline, () -> {}).admitRequest(request)));
+        assertThat(layouts)
+                .singleElement()
+                .satisfies(layout -> assertThat(layout).isCompleted());
     }
 
     /** Five batches fill the window, so the values 5 to 8 are concatenated. The connections of 5 and 7 close in turn. */

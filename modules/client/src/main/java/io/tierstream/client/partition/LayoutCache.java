@@ -10,7 +10,9 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.rpc.ControllerClient;
 import io.tierstream.protocol.runtime.Timer;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ public final class LayoutCache {
 
     private final ClusterClient cluster;
     private final Map<String, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+
+    /** The entries with a request, oldest first. */
+    private final Set<Entry> pendingEntries = new LinkedHashSet<>();
 
     private static final class Entry {
         @Nullable
@@ -89,14 +94,14 @@ public final class LayoutCache {
 
     /**
      * Like {@link #getLayout}, but waits briefly if the cached layout is older than {@link #MAX_FRESH_AGE_NANOS}, and then fails with
-     * {@code TIMEOUT}. While the controller does not answer, only the first calls wait.
+     * {@code TIMEOUT}. While the controller does not answer, only the first calls wait, of whichever streams.
      */
     public CompletableFuture<Layout> getFreshLayout(String name) {
         Entry entry = entries.get(name);
         long nowNanos = cluster.getLoop().getNanos();
-        boolean delayed = entry != null
-                && (entry.delayed
-                        || (entry.request != null && nowNanos - entry.requestNanos >= REFRESH_INTERVAL_NANOS));
+        boolean delayed = (entry != null && entry.delayed)
+                || (!pendingEntries.isEmpty()
+                        && nowNanos - pendingEntries.iterator().next().requestNanos >= REFRESH_INTERVAL_NANOS);
         if (entry != null
                 && entry.layout != null
                 && (delayed || nowNanos - entry.layoutRequestNanos < MAX_FRESH_AGE_NANOS)) {
@@ -120,10 +125,12 @@ public final class LayoutCache {
         }
         if (entry.request == null) {
             entry.requestNanos = cluster.getLoop().getNanos();
+            pendingEntries.add(entry);
             entry.request = cluster.fetchLayout(name, false)
                     .thenCompose(answer -> confirmIfOlder(answer, entry))
                     .whenComplete((layout, error) -> {
                         entry.request = null;
+                        pendingEntries.remove(entry);
                         entry.awaitingQuorum = false;
                         entry.answerNanos = cluster.getLoop().getNanos();
                         entry.delayed =

@@ -373,12 +373,20 @@ class S3ObjectStoreTest {
         URI endpoint = URI.create("https://127.0.0.1:" + scriptedServer.getLocalPort());
         try (var tlsStore = new S3ObjectStore(new S3Settings(endpoint, "us-east-1", BUCKET, "access", "secret"))) {
             CompletableFuture<List<String>> listing = tlsStore.listKeys("", "");
-            try (var socket = (SSLSocket)
-                    context.context().getSocketFactory().createSocket(scriptedServer.accept(), null, true)) {
-                assertThatIOException().isThrownBy(socket::startHandshake);
-                assertThat(listing.handle((_, failure) -> failure).join())
-                        .hasMessageContaining("the certificate of the endpoint is refused");
+            // The SDK's pool replaces a connection whose handshake fails before the request has acquired it.
+            scriptedServer.setSoTimeout(50);
+            int handshakeCount = 0;
+            while (!listing.isDone()) {
+                try (var socket = (SSLSocket)
+                        context.context().getSocketFactory().createSocket(scriptedServer.accept(), null, true)) {
+                    assertThatIOException().isThrownBy(socket::startHandshake);
+                    handshakeCount++;
+                } catch (SocketTimeoutException _) {
+                    // No further connection has arrived yet.
+                }
             }
+            assertThat(handshakeCount).isPositive();
+            assertThat(listing.exceptionNow()).hasMessageContaining("the certificate of the endpoint is refused");
         }
     }
 
