@@ -238,7 +238,12 @@ final class ReadCommand implements Callable<Integer> {
         if (cutFile != null && startPosition != null) {
             throw Converters.createUsageError("--from and --cut exclude each other");
         }
-        boolean isFirstRun = cutFile != null && cutFile.equals(savedCutFile) && Files.notExists(cutFile);
+        boolean isFirstRun = cutFile != null
+                && savedCutFile != null
+                && cutFile.toAbsolutePath()
+                        .normalize()
+                        .equals(savedCutFile.toAbsolutePath().normalize())
+                && Files.notExists(cutFile);
         GroupStart start = cutFile != null && !isFirstRun
                 ? CutFile.readCut(cutFile)
                 : Converters.convertStart("--from", Objects.requireNonNullElse(startPosition, "start"), connection);

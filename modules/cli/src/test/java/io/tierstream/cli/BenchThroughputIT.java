@@ -25,7 +25,7 @@ class BenchThroughputIT {
     void shardsOfAFleetRunCombineAndAMissingEventIsAViolation() throws IOException {
         CommandRunner commands = CLUSTER.getCommands();
         String run =
-                "bench fleet --rate 1000 --keys 1000 --writers 4 --warmup 1s --duration 7s --replay-age 1s --endpoints %s --start-at %d"
+                "bench fleet --seed 1 --rate 1000 --keys 1000 --writers 4 --warmup 1s --duration 7s --replay-age 1s --endpoints %s --start-at %d"
                         .formatted(commands.endpoints(), Instant.now().getEpochSecond() + START_DELAY_SECONDS);
         Process second = commands.startProcess(run + " --shard 1/2 --result 1.json");
         commands.runCommand(run + " --shard 0/2 --result 0.json");

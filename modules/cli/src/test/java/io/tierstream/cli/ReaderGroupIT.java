@@ -154,7 +154,7 @@ class ReaderGroupIT {
 
     /** The loader fails every second batch. */
     @ParameterizedTest
-    @CsvSource({"group, --group g", "cut, --cut loaded.json --save-cut loaded.json"})
+    @CsvSource({"group, --group g", "cut, --cut ./loaded.json --save-cut loaded.json"})
     void repeatsOnlyTheBatchWhoseCommandHasFailed(String name, String options) throws IOException {
         String streamName = "load-" + name;
         client.getAdmin().createStream(streamName);

@@ -11,6 +11,7 @@ import io.tierstream.chunk.ChunkConcatenation;
 import io.tierstream.chunk.ChunkWriter;
 import io.tierstream.chunk.EncodedChunk;
 import io.tierstream.chunk.SliceInput;
+import io.tierstream.protocol.codec.RecordCodec;
 import io.tierstream.protocol.event.EventBlock;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocolserver.runtime.ObjectRange;
@@ -63,6 +64,7 @@ class TableUpdateTest {
     private final NavigableSet<Long> discardedIds = new TreeSet<>();
 
     private Duration snapshotRetention = Duration.ZERO;
+    private int featureLevel = RecordCodec.FORMAT_VERSION;
     private List<String> extraLoggedKeys = List.of();
 
     @AfterEach
@@ -245,6 +247,7 @@ class TableUpdateTest {
 
     @Test
     void appendsEveryEventOnceThroughMergesCutsAndCleaning() throws Exception {
+        featureLevel = 4; // From level 5, a cut inside a slice gives an overwrite; see IncrementalReadTest.
         snapshotRetention = Duration.ofHours(1);
         EncodedChunk first = storeChunk("a", createSlice(1, 0, 50, BASE_MICROS));
         commit(loadTable(), true, NO_START, Map.of(1L, 20L), Set.of("a"), Map.of());
@@ -334,7 +337,11 @@ class TableUpdateTest {
 
     /** Has the feature level at which a chunk is appended when it is logged. {@link IncrementalReadTest} has the later ones. */
     static HistoryContext createContext(Duration retention) {
-        return new HistoryContext(retention, 4, age -> System.currentTimeMillis() - age.toMillis());
+        return createContext(retention, RecordCodec.FORMAT_VERSION);
+    }
+
+    private static HistoryContext createContext(Duration retention, int level) {
+        return new HistoryContext(retention, level, age -> System.currentTimeMillis() - age.toMillis());
     }
 
     static long toMicros(String time) {
@@ -413,7 +420,8 @@ class TableUpdateTest {
                 Map.of(),
                 List.of());
         try (var memory = new TableMemory(2L << 30).openReservation()) {
-            new TableUpdate(bucket, executor, base, changes, memory).commitVersion(createContext(snapshotRetention));
+            new TableUpdate(bucket, executor, base, changes, memory)
+                    .commitVersion(createContext(snapshotRetention, featureLevel));
         }
     }
 
