@@ -129,6 +129,21 @@ class EnablingSecurityTest {
     }
 
     @Test
+    void establishedWriterIdContinuesAfterTheSharedPrincipalUsesItInAnotherSegment() {
+        admin.createStream("established", StreamConfig.DEFAULT, List.of(Bytes.ofUtf8("m")));
+        appendEvents(secured.connectClient(ownToken), "established", "import", 2);
+        try (EventWriter writer = secured.connectClient(sharedToken)
+                .createWriter("established", WriterOptions.DEFAULT.withCallerSequences("import"))) {
+            var _ = writer.appendWithSequence(0, "z".getBytes(UTF_8), "z".getBytes(UTF_8));
+            writer.flush();
+        }
+
+        appendEvents(secured.connectClient(ownToken), "established", "import", 4);
+
+        assertThat(admin.describeStream("established").eventCount()).isEqualTo(5);
+    }
+
+    @Test
     void resetCreatesNoGroupUnderAnEarlierName() {
         Admin own = secured.connectClient(ownToken).getAdmin();
 

@@ -2,12 +2,13 @@ package io.tierstream.client.writer;
 
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
-import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.SegmentMessage.CheckWriterId;
+import io.tierstream.protocol.message.SegmentMessage.WriterIdStatus;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.runtime.Completions;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -30,11 +31,18 @@ final class WriterIdChecker {
         if (layout.segments().size() == 1 || acceptedChecks.contains(check)) {
             return CompletableFuture.completedFuture(null);
         }
-        return CompletableFuture.allOf(layout.segments().stream()
-                        .map(SegmentInfo::containerId)
-                        .distinct()
-                        .map(containerId -> sendCheck(containerId, check))
-                        .toArray(CompletableFuture<?>[]::new))
+        List<CompletableFuture<WriterIdStatus>> results = layout.segments().stream()
+                .map(SegmentInfo::containerId)
+                .distinct()
+                .map(containerId -> sendCheck(containerId, check))
+                .toList();
+        // An id that has stored events for this principal continues. Each segment still checks its batches.
+        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .exceptionallyCompose(failure -> results.stream()
+                                .anyMatch(result -> !result.isCompletedExceptionally()
+                                        && result.join().stored())
+                        ? CompletableFuture.completedFuture(null)
+                        : CompletableFuture.failedFuture(failure))
                 .thenRun(() -> {
                     acceptedChecks.add(check);
                     if (acceptedChecks.size() > MAX_ACCEPTED_COUNT) {
@@ -44,10 +52,10 @@ final class WriterIdChecker {
     }
 
     /** A node of feature level 4 checks only the segment of each batch. */
-    private CompletableFuture<Success> sendCheck(int containerId, CheckWriterId check) {
-        return cluster.callContainer(containerId, check, Success.class)
+    private CompletableFuture<WriterIdStatus> sendCheck(int containerId, CheckWriterId check) {
+        return cluster.callContainer(containerId, check, WriterIdStatus.class)
                 .exceptionallyCompose(failure -> Completions.hasCode(failure, ErrorCode.UNSUPPORTED_VERSION)
-                        ? CompletableFuture.completedFuture(new Success())
+                        ? CompletableFuture.completedFuture(new WriterIdStatus(false))
                         : CompletableFuture.failedFuture(failure));
     }
 }

@@ -295,11 +295,16 @@ public sealed interface SegmentMessage extends Message {
 
     /**
      * Fails with {@code PERMISSION_DENIED} if a segment of the stream in this container would refuse the sender's writer id, as one from
-     * before security was enabled. Otherwise the result is {@code Success}.
+     * before security was enabled, and none has events of that id. Otherwise the result is a {@link WriterIdStatus}.
      */
     @TypeId(1470)
     @Since(5)
     record CheckWriterId(long streamId, String writerId) implements SegmentMessage {}
+
+    /** {@code stored} is whether a segment of the stream in this container has events of the sender's own writer id. */
+    @TypeId(1471)
+    @Since(5)
+    record WriterIdStatus(boolean stored) implements SegmentMessage {}
 
     /** A position in the order of segment ids and then offsets. */
     record ChunkCursor(long segmentId, long offset) {

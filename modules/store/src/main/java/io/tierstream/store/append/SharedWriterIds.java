@@ -2,11 +2,12 @@ package io.tierstream.store.append;
 
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
-import io.tierstream.protocol.message.Message.Success;
 import io.tierstream.protocol.message.SegmentMessage.CheckWriterId;
+import io.tierstream.protocol.message.SegmentMessage.WriterIdStatus;
 import io.tierstream.protocolserver.security.SharedNames;
 import io.tierstream.store.state.ContainerState;
 import io.tierstream.store.state.Segment;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,16 +15,20 @@ import org.jspecify.annotations.Nullable;
 public final class SharedWriterIds {
     private SharedWriterIds() {}
 
-    /** Returns the refusal of any segment of the stream in this container, or {@link Success}. */
+    /** Returns a {@link WriterIdStatus}, or the refusal of any segment if the id is new to the stream in this container. */
     public static Message checkStream(ContainerState state, CheckWriterId request, String principal) {
-        return Stream.ofNullable(state.findLiveStream(request.streamId()))
+        List<Segment> segments = Stream.ofNullable(state.findLiveStream(request.streamId()))
                 .flatMap(stream -> stream.getUnfinishedSegments().stream())
-                .filter(segment -> !segment.hasWriter(request.writerId()))
+                .toList();
+        if (segments.stream().anyMatch(segment -> segment.hasWriter(request.writerId()))) {
+            return new WriterIdStatus(true);
+        }
+        return segments.stream()
                 .<Message>mapMulti(
                         (segment, refusals) -> Stream.ofNullable(findRefusal(segment, request.writerId(), principal))
                                 .forEach(refusals))
                 .findFirst()
-                .orElseGet(Success::new);
+                .orElseGet(() -> new WriterIdStatus(false));
     }
 
     /** {@code storedId} is new to {@code segment}. */
