@@ -9,7 +9,7 @@
 **Fix.**
 
 1. A store whose bucket has no owner record answers `UNAVAILABLE` for a missing chunk. That also protects older clients, and holds for any number of such nodes.
-2. `HistoryClient` takes a chunk for missing only once a majority of the stores lack it. That covers an old copy, which has the owner record.
+2. `HistoryClient` takes a chunk for missing only once a majority of the stores lack it, or [all others fail](missing-chunk-awaits-majority.md). That covers an old copy, which has the owner record.
 3. `BucketlessStores` moves the containers off the stores that report `bucket_refused`, once that set has been the same for 10 s. Without the delay, the loss or return of the common bucket would move all containers to the store that notices it last or first.
 
 **Limit.** A store on an old copy keeps its containers, and reports `bucket_incomplete`. Reads of their index pages can fail, and so can those of a store with an empty bucket until its containers have moved.

@@ -230,9 +230,10 @@ final class HistoryClient implements ViewTracker.Listener {
         private final Consumer<Message> callback;
         private final Backoff backoff = new Backoff(loop, INITIAL_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
 
-        /** The nodes that lack the object. It counts as missing once they are a majority, since a node can have a wrong bucket. */
+        /** A node can have a wrong bucket. So the object counts as missing once a majority lacks it, or all others fail. */
         private final Set<Address> lackingAddresses = new HashSet<>();
 
+        private final Set<Address> failedAddresses = new HashSet<>();
         private int permanentFailureCount;
         private long startNanos;
 
@@ -245,15 +246,21 @@ final class HistoryClient implements ViewTracker.Listener {
             if (closed) {
                 return;
             }
-            if (lackingAddresses.containsAll(addresses)) {
-                lackingAddresses.clear(); // The other nodes have left the view.
-            }
-            Source source = selectSource(slice, lackingAddresses);
+            // The last request goes to a node that lacks the object, so that its answer is the result.
+            Source source = selectSource(slice, hasOnlyNegativeAnswers() ? failedAddresses : lackingAddresses);
             if (source == null) {
                 backoff.scheduleRetry(this::sendAttempt);
             } else {
                 sendRequest(source);
             }
+        }
+
+        /** Returns whether every node has lacked the object or failed, and at least one has lacked it. */
+        private boolean hasOnlyNegativeAnswers() {
+            return addresses.stream().anyMatch(lackingAddresses::contains)
+                    && addresses.stream()
+                            .allMatch(
+                                    address -> lackingAddresses.contains(address) || failedAddresses.contains(address));
         }
 
         void sendRequest(Source source) {
@@ -278,11 +285,14 @@ final class HistoryClient implements ViewTracker.Listener {
                 source.meter.recordSlice(slice.byteLength(), loop.getNanos());
             } else if (result instanceof Failure failure && failure.code() == ErrorCode.OBJECT_NOT_FOUND) {
                 lackingAddresses.add(source.channel.getAddress());
-                if (lackingAddresses.size() <= addresses.size() / 2) {
+                failedAddresses.remove(source.channel.getAddress());
+                if (lackingAddresses.size() <= addresses.size() / 2 && !hasOnlyNegativeAnswers()) {
                     sendAttempt();
                     return;
                 }
             } else if (result instanceof Failure failure) {
+                lackingAddresses.remove(source.channel.getAddress());
+                failedAddresses.add(source.channel.getAddress());
                 source.meter.recordFailure();
                 source.avoidanceEndNanos = loop.getNanos()
                         + (failure.code() == ErrorCode.TIMEOUT
