@@ -14,8 +14,7 @@ A container of such a restore passes that epoch when the upgrade restarts its no
 
 **Remaining.** An added container still waits for the object store if its first owner fails before its first log entry or runs an earlier release, or below feature level 4.
 
-If the outage begins between a start of all stores and their first fence records, the added node loses its recovered container after about 10 s, and then fails `/readyz`. That also happens in a cluster that was
-never restored, and by reading is the work of `BucketlessStores`. The drain ends in both cases.
+The case also showed [an outage that moved containers](outage-after-start-moves-containers.md).
 
 **Test.** `RestoredClusterOutageTest`.
 

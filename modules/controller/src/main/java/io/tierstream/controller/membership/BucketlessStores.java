@@ -7,6 +7,7 @@ import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.ProblemCode;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -15,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the stores that must own no containers, because they cannot use the bucket while another store can. Unlike probation, it
@@ -23,6 +25,12 @@ import java.util.stream.Collectors;
 final class BucketlessStores {
     /** The stores notice a change of their common bucket within half of this time. */
     private static final long REFUSAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** The checks of all stores time out within this time of each other in an outage of the whole object store. */
+    private static final long OUTAGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** Set while a store blocks the opening although the checks of another are answered. */
+    private @Nullable Long blockedSinceNanos;
 
     private Set<Integer> refusedIds = Set.of();
     private long refusalChangeNanos;
@@ -53,11 +61,22 @@ final class BucketlessStores {
         }
         Set<Integer> excludedIds =
                 new TreeSet<>(nowNanos - refusalChangeNanos >= REFUSAL_DELAY_NANOS ? refusedIds : Set.of());
-        if (stores.values().stream()
-                .anyMatch(session -> session.heartbeat.fence().clusterPhase() == Phase.EXTENDED)) {
+        List<FenceReport> reports = stores.values().stream()
+                .map(session -> session.heartbeat.fence())
+                .toList();
+        boolean open = reports.stream().anyMatch(report -> report.clusterPhase() == Phase.EXTENDED);
+        Set<Integer> currentBlockingIds = open ? Set.of() : selectIds(stores, session -> blocksOpening(view, session));
+        if (open) {
             blockingIds.clear();
-        } else if (stores.values().stream().anyMatch(session -> blocksOpening(view, session))) {
-            blockingIds.addAll(selectIds(stores, session -> blocksOpening(view, session)));
+        }
+        blockingIds.addAll(currentBlockingIds);
+        if (currentBlockingIds.isEmpty() || reports.stream().noneMatch(BucketlessStores::hasAnsweredAllChecks)) {
+            blockedSinceNanos = null;
+        } else if (blockedSinceNanos == null) {
+            blockedSinceNanos = nowNanos;
+        }
+        if ((blockedSinceNanos != null && nowNanos - blockedSinceNanos >= OUTAGE_DELAY_NANOS)
+                || (!currentBlockingIds.isEmpty() && isMoveUrgent(reports))) {
             // A store without containers has not shown that its checks pass.
             excludedIds.addAll(selectIds(stores, session -> !hasAnsweredCheck(session.heartbeat.fence())));
         }
@@ -79,6 +98,21 @@ final class BucketlessStores {
                         .noneMatch(container -> container.phase().compareTo(Phase.CHECKED) >= 0)
                 && view.containers().stream()
                         .anyMatch(owner -> owner.nodeId() == session.getNode().nodeId());
+    }
+
+    /** Returns whether the cluster does not serve yet, and a container's latest check has passed. */
+    private static boolean isMoveUrgent(List<FenceReport> reports) {
+        return reports.stream().allMatch(report -> report.clusterPhase() == Phase.UNCHECKED)
+                && reports.stream()
+                        .filter(report -> !report.bucketUnreachable())
+                        .flatMap(report -> report.containers().stream())
+                        .anyMatch(container -> container.phase() == Phase.CHECKED);
+    }
+
+    /** A new container hides the timeouts of the others until its own. */
+    private static boolean hasAnsweredAllChecks(FenceReport report) {
+        return hasAnsweredCheck(report)
+                && report.containers().stream().noneMatch(container -> container.phase() == Phase.UNCHECKED);
     }
 
     private static boolean hasAnsweredCheck(FenceReport report) {

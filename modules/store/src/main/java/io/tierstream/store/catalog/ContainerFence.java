@@ -99,7 +99,7 @@ final class ContainerFence implements UploadFence {
         if (open) {
             return checkBucket(buckets.getFirst());
         }
-        return (phase == Phase.EXTENDED ? CompletableFuture.<Void>completedFuture(null) : takeOverChain())
+        return (phase == Phase.EXTENDED ? repeatCheck() : takeOverChain())
                 .thenCompose(_ -> awaitCluster(Phase.EXTENDED))
                 .thenCompose(_ -> spreadOpening())
                 .thenRun(() -> {
@@ -199,8 +199,16 @@ final class ContainerFence implements UploadFence {
         return Math.min(context.getConfig().intervalNanos(), CatalogConfig.DEFAULT.intervalNanos());
     }
 
-    private CompletableFuture<Void> takeOverChain() {
-        BucketFence first = buckets.getFirst();
+    /** While the container awaits the others, its report must show whether the bucket still answers this store. */
+    private CompletableFuture<Void> repeatCheck() {
+        if (registry.isOpen()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        startAnswerTimer();
+        return verifier.verifyManifests().thenRun(() -> recordAnswer(Phase.EXTENDED));
+    }
+
+    private void startAnswerTimer() {
         if (answerTimer == null) {
             setPhase(phase);
             answerTimer = context.getLoop().schedule(ANSWER_TIMEOUT_NANOS, () -> {
@@ -208,6 +216,11 @@ final class ContainerFence implements UploadFence {
                 setPhase(phase);
             });
         }
+    }
+
+    private CompletableFuture<Void> takeOverChain() {
+        BucketFence first = buckets.getFirst();
+        startAnswerTimer();
         return claimer.claimIfPending()
                 .thenCompose(_ -> verifier.verifyManifests())
                 .thenCompose(_ -> first.verifyRecords())
