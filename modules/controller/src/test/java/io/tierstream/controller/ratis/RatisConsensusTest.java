@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocolserver.runtime.ConsensusLog;
+import io.tierstream.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -207,6 +208,33 @@ class RatisConsensusTest {
         cluster.commitEntries("g");
 
         cluster.awaitEntries(List.of("a", "f", "g"));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "returning-voter-keeps-lost-snapshot", message = "the entries of the returned voter")
+    void voterReturnsWithoutTheLostEntriesOfItsSnapshot() throws IOException {
+        startCluster("a");
+        cluster.stopAllVoters();
+        for (int nodeId : List.of(1, 2)) {
+            copyDirectory(cluster.getDirectory(nodeId), directory.resolve("backup-" + nodeId));
+        }
+        cluster.startVoters(1, 2, 3);
+        cluster.commitEntries("lost");
+        cluster.commitUntilSnapshot(3);
+        cluster.stopAllVoters();
+        for (int nodeId : List.of(1, 2)) {
+            FileUtils.deleteFully(cluster.getDirectory(nodeId));
+            Files.move(directory.resolve("backup-" + nodeId), cluster.getDirectory(nodeId));
+        }
+        startWithoutLostVoter(3, 1, 2);
+        cluster.commitEntries("b");
+
+        cluster.startVoters(3);
+
+        assertThat(cluster.tryWaitUntil(
+                        () -> cluster.getVoter(3).entries.equals(List.of("a", "b")), Duration.ofSeconds(5)))
+                .as("the entries of the returned voter are those of the others")
+                .isTrue();
     }
 
     private void startWithoutLostVoter(int lostId, int... nodeIds) throws IOException {
