@@ -12,7 +12,7 @@
 | --- | --- |
 | No store | The cluster serves, as before. |
 | Another store | `BucketlessStores` moves the containers to the stores whose checks have passed. They compare their logs there, so a rollback is still found, and tiering starts. |
-| Another container of the same store | A move would not help. The container counts as compared, as in a total outage, and tiering waits for it. |
+| Another container of the same store | A move would not help, and [the cluster waits](failing-prefix-stops-restart.md). Counting the container as compared [hid a rollback](rollback-served-with-one-failing-prefix.md). |
 
 | Option | Why not |
 | --- | --- |
@@ -21,7 +21,7 @@
 
 The first version let balancing return a container to a failing store as soon as the cluster served. It moved back and forth, and tiering never started. Such a store now gets none until the cluster has opened.
 
-**Limits.** If the only evidence of a rollback is in the objects that fail for 10 s, the cluster answers from its old state, where it waited before. A container that cannot recover its journal still [stops all streams](late-container-hides-rollback.md).
+**Limits.** A container that cannot recover its journal still [stops all streams](late-container-hides-rollback.md).
 
 **Cost.** The stores that reach the bucket own all containers until balancing returns them.
 

@@ -1,6 +1,7 @@
 package io.tierstream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.model.ClusterView.Ownership;
@@ -10,9 +11,11 @@ import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +54,7 @@ class PartialBucketAccessTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "failing-prefix-stops-restart", message = "ready=false")
     void restartedClusterServesIfOneContainerCannotListItsRecords() {
         scenario.stopCluster();
         bucket.setListingDelay(prefix -> prefix.contains("/container-0/") ? Duration.ofHours(1) : Duration.ZERO);
@@ -71,6 +75,40 @@ class PartialBucketAccessTest {
 
         scenario.world.runFor(MAX_START_TIME);
         assertThat(fetchOwnerIds()).isEqualTo(ownerIds);
+    }
+
+    /** The outage begins once only container 0 has finished its checks. */
+    @Test
+    void outageBeforeTheClusterOpensMovesNoContainer() {
+        List<Integer> ownerIds = fetchOwnerIds();
+        scenario.stopCluster();
+        var recordStored = new AtomicBoolean();
+        bucket.setUploadObserver(key -> recordStored.compareAndSet(false, key.startsWith("fence/")));
+        bucket.setListingDelay(
+                prefix -> Duration.ofSeconds(recordStored.get() && !prefix.contains("/container-0/") ? 2 : 0));
+        scenario.startCluster(cluster);
+        scenario.world.runUntil(recordStored::get, MAX_START_TIME);
+        scenario.world.runFor(Duration.ofSeconds(1));
+
+        scenario.setObjectStoreOutage(true);
+        scenario.world.runFor(Duration.ofSeconds(60));
+
+        assertThat(fetchOwnerIds()).isEqualTo(ownerIds);
+        scenario.setObjectStoreOutage(false);
+        bucket.setListingDelay(_ -> Duration.ZERO);
+        tierRound();
+        assertThat(fetchOwnerIds()).isEqualTo(ownerIds);
+    }
+
+    @Test
+    void readOfALostChunkFailsIfOneNodeOfThreeReachesTheBucket() {
+        tierRounds();
+        var _ = bucket.removeObjects(key -> key.startsWith("data/"));
+        for (int nodeId : List.of(2, 3)) {
+            bucket.blockClient(ClusterConfig.getAddress(nodeId), Duration.ofMillis(10));
+        }
+
+        assertThatThrownBy(() -> scenario.readEvents(STREAM_NAME)).hasStackTraceContaining("data/");
     }
 
     @Test

@@ -72,6 +72,35 @@ class RollbackEvidenceTest {
                 .containsIgnoringCase("bucket_diverged");
     }
 
+    @Test
+    void noContainerOfOldCopiesAnswersWhileTheListingsOfTheChangedOneHang() {
+        // Each of three nodes owns several containers.
+        var smallCluster = new RestoreScenario(1, Duration.ofSeconds(1), 3);
+        smallCluster.createStream(STREAM_NAME, 1);
+        int containerId = smallCluster
+                .awaitResult(smallCluster.getAdmin().getLayout(STREAM_NAME))
+                .homeContainerId();
+        smallCluster.world.runFor(Duration.ofSeconds(10));
+        Runnable rollBack = smallCluster.getCluster().backUpStorage();
+        SimulatedObjectStore bucket = smallCluster.getCluster().getObjectStore();
+        String containerPath = "/container-%d/".formatted(containerId);
+        bucket.setUploadRefusal(key -> key.startsWith("manifest/") && !key.contains(containerPath));
+        smallCluster.appendEvents(STREAM_NAME);
+        smallCluster.awaitResult(smallCluster.getAdmin().flushStream(STREAM_NAME));
+        smallCluster.stopCluster();
+        rollBack.run();
+        bucket.setListingDelay(prefix -> prefix.contains(containerPath) ? Duration.ofHours(1) : Duration.ZERO);
+
+        smallCluster.startCluster(smallCluster.getCluster());
+        smallCluster.world.runFor(Duration.ofSeconds(40));
+
+        assertThat(smallCluster
+                        .awaitResult(smallCluster.getAdmin().getClusterStatus())
+                        .containers())
+                .isNotEmpty()
+                .noneMatch(ContainerStatus::ready);
+    }
+
     /** An open reader or writer needs no answer of the controller. */
     @Test
     void noContainerOfOldCopiesAnswersWhileTheOnlyChangedOneRecovers() {

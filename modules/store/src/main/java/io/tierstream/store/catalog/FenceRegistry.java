@@ -56,7 +56,7 @@ public final class FenceRegistry {
                         || (!unansweredContainerIds.isEmpty()
                                 && unansweredContainerIds.containsAll(phasesByContainerId.keySet())),
                 FenceReport.computeMemberDigest(view),
-                isOpen() ? List.of() : listContainerPhases(),
+                isOpen() ? List.of() : List.copyOf(phasesByContainerId.values()),
                 witnesses);
     }
 
@@ -95,23 +95,6 @@ public final class FenceRegistry {
             phasesByContainerId.remove(keys.getContainerId());
             unansweredContainerIds.remove(keys.getContainerId());
         }
-    }
-
-    /**
-     * A check that times out while the bucket answers another container of this process would do so on any owner. That is an outage
-     * of a part of the bucket, and delays serving no longer than one of the whole.
-     */
-    private List<ContainerPhase> listContainerPhases() {
-        boolean reachable = phasesByContainerId.values().stream()
-                .anyMatch(container -> container.phase() != Phase.UNCHECKED
-                        && !unansweredContainerIds.contains(container.containerId()));
-        return phasesByContainerId.values().stream()
-                .map(container -> reachable
-                                && container.phase() == Phase.UNCHECKED
-                                && unansweredContainerIds.contains(container.containerId())
-                        ? new ContainerPhase(container.containerId(), container.epoch(), Phase.COMPARED)
-                        : container)
-                .toList();
     }
 
     synchronized List<Witness> getWitnesses(int bucketIndex) {
