@@ -180,8 +180,6 @@ class KafkaAccessTest {
         assertThat(listKafkaGroups(secured.adminToken)).containsExactly("reader/group");
         assertThat(listKafkaGroups(reader)).containsExactly("group");
         assertThat(listKafkaGroups(createToken("other", Right.ADMIN, "private.")))
-                .containsExactly("reader/group");
-        assertThat(listKafkaGroups(createToken("other", Right.READ, "private.")))
                 .isEmpty();
         for (Token token : List.of(writer, unrelatedToken)) {
             assertThatThrownBy(() -> consume(token)).isInstanceOf(TopicAuthorizationException.class);

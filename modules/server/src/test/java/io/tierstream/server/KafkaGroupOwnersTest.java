@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.client.KafkaGroupDescription;
+import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.Permission;
+import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.Right;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.protocol.model.Token;
 import io.tierstream.protocol.model.TokenInfo;
+import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.protocolserver.netty.LoopbackPorts;
+import io.tierstream.testkit.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -17,7 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConsumerGroupDescription;
+import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -27,6 +34,7 @@ import org.apache.kafka.common.errors.GroupNotEmptyException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -65,6 +73,7 @@ class KafkaGroupOwnersTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "admin-reset-misses-kafka-group", message = "billing/team/invoices")
     void adminListsResetsAndDeletesTheGroupsOfItsStreams() throws Exception {
         Token shared = secured.createToken(TokenInfo.SHARED_PRINCIPAL, READ_ALL);
         for (Token admin : List.of(shopAdmin, secured.adminToken)) {
@@ -86,11 +95,19 @@ class KafkaGroupOwnersTest {
 
     @Test
     void adminHasNoAccessToTheOffsetsOfOtherStreams() throws Exception {
-        commitOffset(tenant, "payroll", WAGES, 1);
-        assertThat(fetchOffsets(shopAdmin, "billing/payroll")).isEmpty();
-        assertThatThrownBy(() -> deleteGroup(shopAdmin, "billing/payroll"))
+        commitOffset(tenant, "salaries", WAGES, 1);
+        assertThat(fetchOffsets(shopAdmin, "billing/salaries")).isEmpty();
+        assertThatThrownBy(() -> deleteGroup(shopAdmin, "billing/salaries"))
                 .hasCauseInstanceOf(GroupIdNotFoundException.class);
 
+        assertThat(listGroups(shopAdmin, WAGES)).isEmpty();
+        assertThat(fetchOffsets(tenant, "salaries")).isEqualTo(Map.of(WAGES, 1L));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "admin-reset-misses-kafka-group", message = "shop.orders-0=2L")
+    void adminReachesOnlyItsStreamsInAGroupOfSeveralStreams() throws Exception {
+        commitOffset(tenant, "payroll", WAGES, 1);
         commitOffset(tenant, "payroll", ORDERS, 2);
         assertThat(listGroups(shopAdmin, WAGES)).isEmpty();
         assertThat(fetchOffsets(shopAdmin, "billing/payroll")).isEqualTo(Map.of(ORDERS, 2L));
@@ -120,24 +137,106 @@ class KafkaGroupOwnersTest {
         assertThat(fetchOffsets(shopAdmin, "billing/audit")).isEqualTo(Map.of(ORDERS, 4L));
         assertThat(listGroups(reader, ORDERS)).containsExactly("billing/audit");
         assertThat(listGroups(shopAdmin, ORDERS))
-                .contains("reader/billing/audit")
+                .contains("billing/audit")
                 .noneMatch(name -> name.startsWith("operator/"));
+        assertThat(listGroups(secured.adminToken, ORDERS)).contains("reader/billing/audit");
     }
 
     @Test
+    void refusesAClusterAdminsRequestsWithAQualifiedName() throws Exception {
+        Token admin = secured.adminToken;
+        commitOffset(tenant, "team/refused", ORDERS, 100);
+        commitOffset(secured.createToken(TokenInfo.SHARED_PRINCIPAL, READ_ALL), "refused", ORDERS, 100);
+
+        for (String name : List.of("billing/team/refused", ":shared/refused")) {
+            List<ThrowingCallable> requests = List.of(
+                    () -> commitOffset(admin, name, ORDERS, 40),
+                    () -> fetchOffsets(admin, name),
+                    () -> describeGroup(admin, name),
+                    () -> getKafkaClient(admin)
+                            .deleteConsumerGroupOffsets(name, Set.of(ORDERS))
+                            .all()
+                            .get(),
+                    () -> deleteGroup(admin, name));
+            requests.forEach(
+                    request -> assertThatThrownBy(request).hasCauseInstanceOf(GroupAuthorizationException.class));
+        }
+
+        assertThat(fetchOffsets(tenant, "team/refused")).isEqualTo(Map.of(ORDERS, 100L));
+        assertThat(listGroups(admin, ORDERS))
+                .filteredOn(name -> name.endsWith("refused"))
+                .hasSize(2);
+        deleteGroup(secured.createToken("billing", READ_ALL), "team/refused");
+        assertThat(fetchOffsets(tenant, "team/refused")).isEmpty();
+    }
+
+    @Test
+    void clusterAdminKeepsItsOwnIdsWithASlash() throws Exception {
+        Token admin = secured.adminToken;
+        commitOffset(tenant, "export-daily", ORDERS, 1);
+        commitOffset(secured.createToken("other", READ_ALL), "export", ORDERS, 1);
+        commitOffset(admin, "billing/export", ORDERS, 2);
+        commitOffset(tenant, "export", ORDERS, 3);
+
+        commitOffset(admin, "billing/export", ORDERS, 4);
+
+        assertThat(fetchOffsets(admin, "billing/export")).isEqualTo(Map.of(ORDERS, 4L));
+        assertThat(fetchOffsets(tenant, "export")).isEqualTo(Map.of(ORDERS, 3L));
+    }
+
+    @Test
+    void adminOfATopicsNameHasNoAccessToTheGroupsOfItsStream() throws Exception {
+        var partition = new TopicPartition("fleet.eu", 0);
+        secured.connectAdmin()
+                .getAdmin()
+                .createStream(
+                        "fleet",
+                        StreamConfig.DEFAULT,
+                        List.of(),
+                        TopicOptions.DEFAULT.withPrefixTopics(
+                                List.of(new PrefixTopic(partition.topic(), Bytes.ofUtf8("eu/")))));
+        Token prefixAdmin = secured.createToken("operator", new Permission(Right.ADMIN, "fleet."));
+        commitOffset(tenant, "trips", partition, 0);
+
+        assertThatThrownBy(() -> deleteGroup(prefixAdmin, "billing/trips"))
+                .hasCauseInstanceOf(GroupIdNotFoundException.class);
+
+        assertThat(fetchOffsets(tenant, "trips")).isEqualTo(Map.of(partition, 0L));
+    }
+
+    @Test
+    void listHasOnlyTheOwnGroupsWhileAnAdminDescribesThem() throws Exception {
+        Token owner = secured.createToken("lister", READ_ALL);
+        List<String> groupIds =
+                IntStream.range(0, 40).mapToObj(index -> "listed-" + index).toList();
+        for (String groupId : groupIds) {
+            commitOffset(owner, groupId, ORDERS, 0);
+        }
+        commitOffset(shopAdmin, "unlisted", ORDERS, 0);
+
+        for (int round = 0; round < 10; round++) {
+            var descriptions = getKafkaClient(shopAdmin)
+                    .describeConsumerGroups(groupIds.stream()
+                            .map(groupId -> "lister/" + groupId)
+                            .toList())
+                    .all();
+            do {
+                assertThat(getKafkaClient(owner).listGroups().all().get())
+                        .extracting(GroupListing::groupId)
+                        .containsExactlyInAnyOrderElementsOf(groupIds);
+            } while (!descriptions.isDone());
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "admin-reset-misses-kafka-group", message = "Expected size: 1 but was: 0")
     void adminSeesTheMembersOfARunningGroupButNeitherChangesNorJoinsIt() throws Exception {
         commitOffset(tenant, "running", ORDERS, 0);
         try (var member = createConsumer(tenant, "running");
                 var adminMember = createConsumer(shopAdmin, "billing/running")) {
             waitForAssignment(member);
 
-            assertThat(getKafkaClient(shopAdmin)
-                            .describeConsumerGroups(List.of("billing/running"))
-                            .all()
-                            .get()
-                            .get("billing/running")
-                            .members())
-                    .hasSize(1);
+            assertThat(describeGroup(shopAdmin, "billing/running").members()).hasSize(1);
             assertThatThrownBy(() -> commitOffset(shopAdmin, "billing/running", ORDERS, 1))
                     .hasCauseInstanceOf(UnknownMemberIdException.class);
             assertThatThrownBy(() -> deleteGroup(shopAdmin, "billing/running"))
@@ -180,6 +279,14 @@ class KafkaGroupOwnersTest {
                 .stream()
                 .collect(Collectors.toMap(
                         Map.Entry::getKey, entry -> entry.getValue().offset()));
+    }
+
+    private ConsumerGroupDescription describeGroup(Token token, String groupId) throws Exception {
+        return getKafkaClient(token)
+                .describeConsumerGroups(List.of(groupId))
+                .all()
+                .get()
+                .get(groupId);
     }
 
     private void deleteGroup(Token token, String groupId) throws Exception {

@@ -11,7 +11,6 @@ import io.tierstream.kafka.context.KafkaErrors;
 import io.tierstream.kafka.context.LeaderEpochs;
 import io.tierstream.kafka.context.SharedQuery;
 import io.tierstream.kafka.context.TokenContext;
-import io.tierstream.kafka.group.ResolvedGroup;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamInfo;
@@ -183,11 +182,9 @@ public record MetadataRequests(TokenContext context) {
 
     public CompletableFuture<FindCoordinatorResponseData> findCoordinator(
             FindCoordinatorRequestData request, ClientKind clientKind) {
-        return ResolvedGroup.resolveId(context, request.key())
-                .handle((group, _) -> group == null ? request : request.setKey(group.groupId()))
-                .thenCompose(resolved -> context.getPeerProbe()
-                        .selectBrokers()
-                        .thenApply(brokers -> describeCoordinator(resolved, clientKind, brokers)));
+        return context.getPeerProbe()
+                .selectBrokers()
+                .thenApply(brokers -> describeCoordinator(request, clientKind, brokers));
     }
 
     private static FindCoordinatorResponseData describeCoordinator(

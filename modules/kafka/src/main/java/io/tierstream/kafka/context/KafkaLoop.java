@@ -2,7 +2,6 @@ package io.tierstream.kafka.context;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.reader.MergeBudget;
 import io.tierstream.client.reader.ReadMemory;
 import io.tierstream.protocol.model.ClusterView;
@@ -23,7 +22,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
-import org.jspecify.annotations.Nullable;
 
 /** What the Kafka connections of one event loop share. Confined to that loop. */
 public final class KafkaLoop {
@@ -50,7 +48,6 @@ public final class KafkaLoop {
     private final Map<Long, TokenContext> contextsByToken = new HashMap<>();
     private final Set<CursorOwner> fetchSessions = new LinkedHashSet<>();
     private final ByteBuf scratchBuffer = Unpooled.buffer();
-    private @Nullable ClusterClient nodeCluster;
     private Brokers brokers = Brokers.of(new ClusterView("", -1, List.of(), List.of(), List.of()));
 
     public KafkaLoop(KafkaConfig config, EventLoop loop, Executor decoders, ReadMemory readMemory, ListenerHeap heap) {
@@ -136,9 +133,6 @@ public final class KafkaLoop {
 
     public void setView(ClusterView view) {
         brokers = Brokers.of(view);
-        if (nodeCluster != null) {
-            nodeCluster.getViewTracker().offerView(view);
-        }
         contextsByToken
                 .values()
                 .forEach(context -> context.getCluster().getViewTracker().offerView(view));
@@ -148,15 +142,6 @@ public final class KafkaLoop {
     public TokenContext getTokenContext(EdgeSession session) {
         return contextsByToken.computeIfAbsent(
                 session.getTokenId(), _ -> new TokenContext(this, session, idleConnections.createScope()));
-    }
-
-    /** Returns a client with the node's own rights, for which no service checks anything. */
-    ClusterClient getNodeCluster() {
-        if (nodeCluster == null) {
-            nodeCluster = new ClusterClient(loop, List.of(config.self().address()), TokenContext.REQUEST_TIMEOUT);
-            nodeCluster.getViewTracker().offerView(brokers.view());
-        }
-        return nodeCluster;
     }
 
     /** Over the node's limit, consumers other than {@code receiver} lose their read-ahead, least recently served first. */

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** The client state machines of one token on one event loop. The services that they call enforce its rights. */
 public final class TokenContext {
@@ -36,9 +35,6 @@ public final class TokenContext {
     private final ClusterClient topicCluster;
     private final LayoutCache layouts;
     private final PartitionClient partitions;
-
-    /** The principal whose groups an admin addresses, or null for the token's own. */
-    private final @Nullable String groupOwner;
 
     private final PeerProbe peerProbe;
     private final Map<Class<?>, Component> components = new LinkedHashMap<>();
@@ -73,47 +69,6 @@ public final class TokenContext {
         this.topicCluster = cluster.createTopicScope();
         this.layouts = new LayoutCache(topicCluster);
         this.partitions = new PartitionClient(topicCluster, layouts);
-        this.groupOwner = null;
-    }
-
-    private TokenContext(TokenContext admin, String groupOwner) {
-        this.loop = admin.loop;
-        this.session = admin.session;
-        this.connections = admin.connections;
-        this.cluster = admin.cluster;
-        this.peerProbe = admin.peerProbe;
-        this.topicCluster = admin.topicCluster;
-        this.layouts = admin.layouts;
-        this.partitions = admin.partitions;
-        this.groupOwner = groupOwner;
-    }
-
-    /**
-     * Returns a view for requests on the groups of {@code owner}, in which the token may read only the topics that it administers.
-     * A container lets no token reach those tables, so the node does, and the caller must check {@link #mayRead} for each offset.
-     */
-    public TokenContext createAdminScope(String owner) {
-        return new TokenContext(this, owner);
-    }
-
-    public boolean isAdminScope() {
-        return groupOwner != null;
-    }
-
-    public String getGroupOwner() {
-        return groupOwner == null ? getTokenInfo().principal() : groupOwner;
-    }
-
-    /** Returns the client for the tables of {@link #getGroupOwner}. */
-    public ClusterClient getTableCluster() {
-        return groupOwner == null ? cluster : loop.getNodeCluster();
-    }
-
-    /** Returns the name by which {@link #getTableCluster} knows the owner's table {@code name}. */
-    public String getTableName(String name) {
-        return groupOwner == null || groupOwner.equals(TokenInfo.SHARED_PRINCIPAL)
-                ? name
-                : groupOwner + TokenInfo.OWNER_SEPARATOR + name;
     }
 
     /** Returns false while security is disabled. */
@@ -134,7 +89,7 @@ public final class TokenContext {
     }
 
     public boolean mayRead(String topic) {
-        return session.getTokenInfo().allows(groupOwner == null ? Right.READ : Right.ADMIN, topic);
+        return session.getTokenInfo().allows(Right.READ, topic);
     }
 
     public boolean isRevoked() {

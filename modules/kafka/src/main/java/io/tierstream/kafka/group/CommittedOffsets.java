@@ -207,7 +207,6 @@ public record CommittedOffsets(TokenContext context, GroupCoordinator coordinato
                 .thenCompose(table -> {
                     Map<String, Set<Integer>> requestedPartitions = collectPartitions(request, reservation);
                     List<CommittedOffset> stored = GroupTables.decodeOffsets(table.entries()).stream()
-                            .filter(offset -> context.mayRead(offset.topic()))
                             .filter(offset ->
                                     request.topics() == null || requestedPartitions.containsKey(offset.topic()))
                             .toList();

@@ -167,12 +167,12 @@ public final class GroupCoordinator {
 
         /** At most once an hour, removes the keys that {@code search} finds, unless they are stored again meanwhile. */
         void removeObsoleteOffsets(TokenContext requester, Function<Table, CompletableFuture<List<String>>> search) {
-            if (requester.isAdminScope() || getNanos() - cleanupNanos < RENEWAL_INTERVAL_NANOS) {
+            if (getNanos() - cleanupNanos < RENEWAL_INTERVAL_NANOS) {
                 return;
             }
             cleanupNanos = getNanos();
             keysStoredDuringCleanup.clear();
-            setRequester(requester);
+            table.setCluster(requester.getCluster());
             table.fetchLatest().thenCompose(search).thenAccept(keys -> {
                 for (String key : keys) {
                     if (!closed && !keysStoredDuringCleanup.contains(key) && streamIdsByKey.remove(key) != null) {
@@ -187,7 +187,7 @@ public final class GroupCoordinator {
             if (!MEMBERSHIP_ERRORS.contains(Errors.forException(error))) {
                 return failedFuture(error);
             }
-            setRequester(context);
+            table.setCluster(context.getCluster());
             return table.detectForeignUpdate().thenCompose(stale -> {
                 if (stale) {
                     close();
@@ -220,7 +220,7 @@ public final class GroupCoordinator {
 
         private CompletableFuture<Void> updateTable(TokenContext requester, List<TableEntry> entries) {
             updateNanos = getNanos();
-            setRequester(requester);
+            table.setCluster(requester.getCluster());
             return table.updateEntries(entries).whenComplete((_, error) -> {
                 if (error != null) {
                     if (!closed && Completions.hasCode(error, ErrorCode.EVENT_TOO_LARGE)) {
@@ -236,10 +236,6 @@ public final class GroupCoordinator {
                     close();
                 }
             });
-        }
-
-        private void setRequester(TokenContext requester) {
-            table.setCluster(requester.getTableCluster(), requester.getTableName(TABLE_PREFIX + groupId));
         }
 
         private void handleTick() {
@@ -304,8 +300,7 @@ public final class GroupCoordinator {
     }
 
     CompletableFuture<Table> fetchTable(TokenContext requester, String groupId) {
-        return TableHandle.fetchTable(
-                requester.getTableCluster(), CONTAINER_ID, requester.getTableName(TABLE_PREFIX + groupId));
+        return TableHandle.fetchTable(requester.getCluster(), CONTAINER_ID, TABLE_PREFIX + groupId);
     }
 
     /** Counts the members of the loaded groups that subscribe to one of {@code topics}. A running member keeps its group loaded. */

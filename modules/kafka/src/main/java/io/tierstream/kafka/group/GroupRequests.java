@@ -1,5 +1,6 @@
 package io.tierstream.kafka.group;
 
+import static io.tierstream.kafka.group.GroupIdCheck.refuseQualifiedName;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tierstream.client.cluster.Futures;
@@ -23,7 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
@@ -77,9 +77,14 @@ public final class GroupRequests {
         }
         return completedFuture(session)
                 .thenComposeAsync(
-                        _ -> executeRequest(
-                                        loop.getTokenContext(session), header, clientHost, request, clientKind, guard)
-                                .<ApiMessage>thenApply(response -> response),
+                        _ -> {
+                            TokenContext context = loop.getTokenContext(session);
+                            GroupCoordinator coordinator = coordinatorsByPrincipal.computeIfAbsent(
+                                    session.getTokenInfo().principal(), _ -> new GroupCoordinator(context));
+                            coordinator.setTokenContext(context);
+                            return executeRequest(context, coordinator, header, clientHost, request, clientKind, guard)
+                                    .<ApiMessage>thenApply(response -> response);
+                        },
                         loop.getEventLoop())
                 .exceptionally(error -> createErrorResponse(
                         request, KafkaErrors.convertGroupError(error).exception()));
@@ -103,53 +108,22 @@ public final class GroupRequests {
         return response;
     }
 
-    private GroupCoordinator getCoordinator(TokenContext context) {
-        GroupCoordinator coordinator =
-                coordinatorsByPrincipal.computeIfAbsent(context.getGroupOwner(), _ -> new GroupCoordinator(context));
-        coordinator.setTokenContext(context);
-        return coordinator;
-    }
-
-    private <T> CompletableFuture<T> useResolvedGroup(
-            TokenContext caller,
-            String requestedId,
-            BiFunction<TokenContext, GroupCoordinator.LoadedGroup, CompletableFuture<T>> action) {
-        return ResolvedGroup.resolveId(caller, requestedId)
-                .thenCompose(resolved -> getCoordinator(resolved.context())
-                        .useGroup(resolved.groupId(), group -> action.apply(resolved.context(), group)));
-    }
-
-    private <T> CompletableFuture<T> useOffsets(
-            TokenContext caller,
-            String requestedId,
-            BiFunction<CommittedOffsets, String, CompletableFuture<T>> action) {
-        return ResolvedGroup.resolveId(caller, requestedId)
-                .thenCompose(resolved -> action.apply(
-                        new CommittedOffsets(resolved.context(), getCoordinator(resolved.context())),
-                        resolved.groupId()));
-    }
-
-    private CompletableFuture<? extends ApiMessage> executeRequest(
+    private static CompletableFuture<? extends ApiMessage> executeRequest(
             TokenContext context,
+            GroupCoordinator coordinator,
             RequestHeader header,
             String clientHost,
             AbstractRequest request,
             ClientKind clientKind,
             ChangeGuard guard) {
-        GroupCoordinator coordinator = getCoordinator(context);
         return switch (request.data()) {
             case JoinGroupRequestData data ->
-                ResolvedGroup.resolveId(context, data.groupId()).thenCompose(resolved -> {
-                    if (resolved.context().isAdminScope()) { // A member could take the partitions of any topic.
-                        throw Errors.GROUP_AUTHORIZATION_FAILED.exception();
-                    }
-                    return coordinator.useGroup(data.groupId(), group -> {
-                        guard.checkLookup(); // A late join of a static member would fence its successor.
-                        return group.joinMember(
-                                data,
-                                getSettings(data, header, clientHost),
-                                JoinProtocol.of(header.apiVersion(), clientKind));
-                    });
+                coordinator.useGroup(data.groupId(), group -> {
+                    guard.checkLookup(); // A late join of a static member would fence its successor.
+                    return group.joinMember(
+                            data,
+                            getSettings(data, header, clientHost),
+                            JoinProtocol.of(header.apiVersion(), clientKind));
                 });
             case SyncGroupRequestData data -> coordinator.useGroup(data.groupId(), group -> group.syncMember(data));
             case HeartbeatRequestData data ->
@@ -163,14 +137,16 @@ public final class GroupRequests {
                         data.groupId(),
                         group -> completedFuture(leaveGroup(group.membership, data, header.apiVersion())));
             case OffsetCommitRequestData data ->
-                useOffsets(context, data.groupId(), (offsets, id) -> offsets.commitOffsets(data.setGroupId(id), guard));
+                (data.generationIdOrMemberEpoch() < 0
+                                ? refuseQualifiedName(context, data.groupId())
+                                : completedFuture(data))
+                        .thenCompose(_ -> new CommittedOffsets(context, coordinator).commitOffsets(data, guard));
             case OffsetDeleteRequestData data ->
-                useOffsets(context, data.groupId(), (offsets, id) -> offsets.deleteOffsets(data.setGroupId(id), guard));
+                refuseQualifiedName(context, data.groupId())
+                        .thenCompose(_ -> new CommittedOffsets(context, coordinator).deleteOffsets(data, guard));
             case OffsetFetchRequestData data ->
-                useOffsets(
-                        context,
-                        data.groupId(),
-                        (offsets, id) -> offsets.fetchOffsets(data.setGroupId(id), clientKind));
+                refuseQualifiedName(context, data.groupId())
+                        .thenCompose(_ -> new CommittedOffsets(context, coordinator).fetchOffsets(data, clientKind));
             case ListGroupsRequestData data ->
                 coordinator
                         .listGroups()
@@ -184,7 +160,7 @@ public final class GroupRequests {
                                 context.getLoop(),
                                 reservation -> Futures.collectResults(data.groups().stream()
                                         .distinct()
-                                        .map(groupId -> describeGroup(context, groupId, reservation))
+                                        .map(groupId -> describeGroup(context, coordinator, groupId, reservation))
                                         .toList()))
                         .thenApply(groups -> {
                             if (data.includeAuthorizedOperations()) {
@@ -196,7 +172,7 @@ public final class GroupRequests {
             case DeleteGroupsRequestData data ->
                 Futures.collectResults(data.groupsNames().stream()
                                 .distinct()
-                                .map(groupId -> deleteGroup(context, groupId, guard))
+                                .map(groupId -> deleteGroup(context, coordinator, groupId, guard))
                                 .toList())
                         .thenApply(results ->
                                 new DeleteGroupsResponseData().setResults(new DeletableGroupResultCollection(results)));
@@ -237,10 +213,11 @@ public final class GroupRequests {
         return filter.isEmpty() || filter.stream().anyMatch(value::equalsIgnoreCase);
     }
 
-    private CompletableFuture<DescribeGroupsResponseData.DescribedGroup> describeGroup(
-            TokenContext caller, String groupId, HeapReservation reservation) {
+    private static CompletableFuture<DescribeGroupsResponseData.DescribedGroup> describeGroup(
+            TokenContext context, GroupCoordinator coordinator, String groupId, HeapReservation reservation) {
         var result = new DescribeGroupsResponseData.DescribedGroup().setGroupId(groupId);
-        return useResolvedGroup(caller, groupId, (_, group) -> {
+        return refuseQualifiedName(context, groupId)
+                .thenCompose(_ -> coordinator.useGroup(groupId, group -> {
                     GroupSnapshot snapshot = group.membership.createSnapshot();
                     snapshot.members().forEach(_ -> reservation.addEntry(0)); // The strings are those of the group.
                     GroupState state = group.exists() ? group.membership.getState() : GroupState.DEAD;
@@ -260,14 +237,15 @@ public final class GroupRequests {
                     return completedFuture(result.setGroupState(state.toString())
                             .setProtocolType(snapshot.protocolType())
                             .setProtocolData(snapshot.protocolName()));
-                })
+                }))
                 .exceptionally(error -> result.setErrorCode(
                         KafkaErrors.convertGroupError(error).error().code()));
     }
 
-    private CompletableFuture<DeletableGroupResult> deleteGroup(
-            TokenContext caller, String groupId, ChangeGuard guard) {
-        return useResolvedGroup(caller, groupId, (context, group) -> {
+    private static CompletableFuture<DeletableGroupResult> deleteGroup(
+            TokenContext context, GroupCoordinator coordinator, String groupId, ChangeGuard guard) {
+        return refuseQualifiedName(context, groupId)
+                .thenCompose(_ -> coordinator.useGroup(groupId, group -> {
                     guard.checkLookup();
                     if (!group.exists()) {
                         throw Errors.GROUP_ID_NOT_FOUND.exception();
@@ -275,7 +253,7 @@ public final class GroupRequests {
                         throw Errors.NON_EMPTY_GROUP.exception();
                     }
                     return group.deleteGroup(context);
-                })
+                }))
                 .handle((_, error) -> new DeletableGroupResult()
                         .setGroupId(groupId)
                         .setErrorCode((error == null

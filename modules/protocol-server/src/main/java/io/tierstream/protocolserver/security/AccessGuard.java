@@ -268,7 +268,7 @@ final class AccessGuard implements Connection, ConnectionHandler {
         } else if (result instanceof Groups groups && request instanceof ListGroups list) {
             result = new Groups(groups.generation(), selectVisibleGroups(list.streamId(), groups.groups()));
         } else if (result instanceof TableMessage) {
-            result = TableRules.filterResult(request, result, token);
+            result = TableRules.filterResult(result, token);
         } else if (result instanceof SegmentTails tails) { // A segment in the index was unknown to the request's check.
             tails.tails().forEach(tail -> authorizer.checkSegment(Right.READ, tail.segmentId()));
         }

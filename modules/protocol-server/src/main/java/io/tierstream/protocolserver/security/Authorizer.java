@@ -45,10 +45,6 @@ final class Authorizer {
         this.ownerPrefix = token.principal() + TokenInfo.OWNER_SEPARATOR;
     }
 
-    TokenInfo getToken() {
-        return token;
-    }
-
     boolean isClusterAdmin() {
         return token.allows(Right.ADMIN, "");
     }

@@ -15,11 +15,10 @@ import io.tierstream.protocol.model.TokenInfo;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The part of {@link AccessRules} for tables. Each principal has its own, and an admin may search all for the offsets of its
- * streams. A Kafka group needs the read right on some stream, and each of its offsets that on its topic. A producer's progress needs the
+ * The part of {@link AccessRules} for tables. Each principal has its own, and a cluster administrator may search all. A Kafka
+ * group needs the read right on some stream, and each of its offsets that on its topic. A producer's progress needs the
  * append right.
  */
 final class TableRules {
@@ -42,7 +41,7 @@ final class TableRules {
     }
 
     static Message authorizeFind(FindTables request, Authorizer access) {
-        return (request.allPrincipals() && access.isClusterAdmin()) || isStreamAdminSearch(request, access.getToken())
+        return request.allPrincipals() && access.isClusterAdmin()
                 ? request
                 : new FindTables(
                         qualifyName(request.namePrefix(), access),
@@ -62,31 +61,15 @@ final class TableRules {
     }
 
     /** Removes the values of the offsets that {@code token} may not read. Their keys stay, since a coordinator must know them. */
-    static Message filterResult(@Nullable Message request, Message result, TokenInfo token) {
+    static Message filterResult(Message result, TokenInfo token) {
         if (result instanceof Table table) {
             return new Table(table.version(), hideOffsets(table.entries(), token));
         } else if (result instanceof FoundTables found) {
-            String ownPrefix = request instanceof FindTables search && isStreamAdminSearch(search, token)
-                    ? token.principal() + TokenInfo.OWNER_SEPARATOR
-                    : "";
             return new FoundTables(found.tables().stream()
-                    .map(table -> new NamedTable(
-                            table.name().substring(table.name().startsWith(ownPrefix) ? ownPrefix.length() : 0),
-                            hideOffsets(table.entries(), token)))
+                    .map(table -> new NamedTable(table.name(), hideOffsets(table.entries(), token)))
                     .toList());
         }
         return result;
-    }
-
-    /** Returns whether the search of a token that administers only some streams can find no offset of another stream. */
-    private static boolean isStreamAdminSearch(FindTables request, TokenInfo token) {
-        String keyPrefix = request.keyPrefix();
-        return request.allPrincipals()
-                && !token.isClusterAdmin()
-                && request.namePrefix().equals(TableMessage.GROUP_TABLE_PREFIX)
-                && (keyPrefix.endsWith("/") || keyPrefix.endsWith(".")) // Any other could match the members' key.
-                && token.allows(Right.ADMIN, keyPrefix)
-                && TableMessage.findTopic(request.extraKey()) == null;
     }
 
     private static List<TableEntry> hideOffsets(List<TableEntry> entries, TokenInfo token) {

@@ -60,7 +60,7 @@ public sealed interface TableMessage extends Message {
      * The result is {@link FoundTables}: the first {@code maxCount} tables whose name has {@code namePrefix} and that have a key with
      * {@code keyPrefix}. Of each it has those entries, and the one at {@code extraKey}.
      *
-     * @param allPrincipals whether to search the tables of every principal, which needs the admin right on the streams of {@code keyPrefix}
+     * @param allPrincipals whether to search the tables of every principal, which only a cluster administrator's request does
      */
     @TypeId(198)
     record FindTables(String namePrefix, boolean allPrincipals, String keyPrefix, String extraKey, int maxCount)
