@@ -92,6 +92,7 @@ public final class AccessRules {
             SegmentMessage.FlushStarted.class,
             SegmentMessage.WriteCheckpoint.class,
             SegmentMessage.ChunkUrls.class,
+            SegmentMessage.WriterIdStatus.class,
             ClockMessage.ReportClock.class,
             ClockMessage.ClockSample.class,
             ClockMessage.ClusterTimeReading.class,
