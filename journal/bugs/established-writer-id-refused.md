@@ -8,8 +8,10 @@
 
 **Fix.** A container answers whether it has events of the principal's id. The client refuses the writer only if none has. Each segment still checks its batches.
 
+The tester also read that the client remembered the `UNSUPPORTED_VERSION` of a level-4 node as an acceptance, even after that node's upgrade. It now repeats such a check.
+
 **Limit.** An id that the last release let store a part of a refused import counts as established, and is refused only batch by batch.
 
 **Cost.** The result of `CheckWriterId` is the new message `WriterIdStatus`.
 
-**Test.** `EnablingSecurityTest.establishedWriterIdContinuesAfterTheSharedPrincipalUsesItInAnotherSegment`.
+**Test.** `EnablingSecurityTest.establishedWriterIdContinuesAfterTheSharedPrincipalUsesItInAnotherSegment` and `WriterIdCheckerTest`.

@@ -1,6 +1,6 @@
 # A voter that was declared lost returns with lost entries in its snapshot
 
-**Found by** reading, during [another fix](second-declaration-diverges-voters.md), and scripted by a model tester of the recovery fixes. It is open.
+**Found by** reading, during [another fix](second-declaration-diverges-voters.md). Its test shows it on Ratis in one process; no run on separate processes has. It is open.
 
 **Symptom.** Voters 1 and 2 are rolled back, and voter 3 is declared lost. If voter 3 then starts with a snapshot of entries that the others have lost, it keeps that state instead of theirs.
 

@@ -9,6 +9,7 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.runtime.Completions;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,19 +32,26 @@ final class WriterIdChecker {
         if (layout.segments().size() == 1 || acceptedChecks.contains(check)) {
             return CompletableFuture.completedFuture(null);
         }
-        List<CompletableFuture<WriterIdStatus>> results = layout.segments().stream()
+        List<CompletableFuture<Optional<WriterIdStatus>>> results = layout.segments().stream()
                 .map(SegmentInfo::containerId)
                 .distinct()
                 .map(containerId -> sendCheck(containerId, check))
                 .toList();
         // An id that has stored events for this principal continues. Each segment still checks its batches.
         return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .thenApply(ignored ->
+                        results.stream().allMatch(result -> result.join().isPresent()))
                 .exceptionallyCompose(failure -> results.stream()
                                 .anyMatch(result -> !result.isCompletedExceptionally()
-                                        && result.join().stored())
-                        ? CompletableFuture.completedFuture(null)
+                                        && result.join()
+                                                .filter(WriterIdStatus::stored)
+                                                .isPresent())
+                        ? CompletableFuture.completedFuture(true)
                         : CompletableFuture.failedFuture(failure))
-                .thenRun(() -> {
+                .thenAccept(conclusive -> {
+                    if (!conclusive) {
+                        return;
+                    }
                     acceptedChecks.add(check);
                     if (acceptedChecks.size() > MAX_ACCEPTED_COUNT) {
                         acceptedChecks.remove(acceptedChecks.iterator().next());
@@ -51,11 +59,12 @@ final class WriterIdChecker {
                 });
     }
 
-    /** A node of feature level 4 checks only the segment of each batch. */
-    private CompletableFuture<WriterIdStatus> sendCheck(int containerId, CheckWriterId check) {
+    /** The result is empty for a node of feature level 4, which checks only the segment of each batch. */
+    private CompletableFuture<Optional<WriterIdStatus>> sendCheck(int containerId, CheckWriterId check) {
         return cluster.callContainer(containerId, check, WriterIdStatus.class)
+                .thenApply(Optional::of)
                 .exceptionallyCompose(failure -> Completions.hasCode(failure, ErrorCode.UNSUPPORTED_VERSION)
-                        ? CompletableFuture.completedFuture(new WriterIdStatus(false))
+                        ? CompletableFuture.completedFuture(Optional.empty())
                         : CompletableFuture.failedFuture(failure));
     }
 }
