@@ -10,6 +10,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.List;
@@ -99,6 +100,17 @@ class RollbackEvidenceTest {
                         .containers())
                 .isNotEmpty()
                 .noneMatch(ContainerStatus::ready);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "slow-bucket-hides-rollback", message = LIST_DESCRIPTION)
+    void oldCopiesListNoStreamsIfTheBucketIsSlow() {
+        rollBackAllDirectories();
+        cluster.getObjectStore().setListingDelay(_ -> Duration.ofSeconds(8));
+        cluster.getObjectStore().setReadDelay(_ -> Duration.ofSeconds(3).toNanos());
+        scenario.startCluster(cluster);
+
+        assertListIsCurrentOrRefused(scenario.getAdmin().listStreams());
     }
 
     /** An open reader or writer needs no answer of the controller. */
