@@ -183,7 +183,8 @@ abstract class StoreFixture {
         journal.fenceOwner();
         world.runFor(Duration.ofMillis(50));
         journal.discardAllEntries();
-        epoch = Generations.getFirstId(generation);
+        // Without a pending restore in the view, the first epoch marks an added container, which has no manifest.
+        epoch = Generations.getFirstId(generation) + 1;
         startNextEpoch();
         world.runFor(Duration.ofSeconds(1));
     }
