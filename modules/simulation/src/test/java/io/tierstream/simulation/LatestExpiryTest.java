@@ -144,15 +144,54 @@ class LatestExpiryTest {
         if (tiered) {
             scenario.awaitResult(scenario.getAdmin().flushStream(STREAM_NAME));
         }
+        AtomicInteger requestCount = countLayoutRequests();
+
+        assertThat(findEvent()).isPresent();
+        assertThat(requestCount).hasValue(0);
+    }
+
+    @Test
+    void needsNoControllerForAnUntieredEventWhileAnotherContainerHasNone() {
+        StreamConfig config = StreamConfig.DEFAULT.withRetention(0, 1L << 40);
+        Layout layout = scenario.awaitResult(
+                scenario.getAdmin().createStream(STREAM_NAME, config, List.of(KEY, Bytes.ofUtf8("c"))));
+        assertThat(layout.containerIds()).hasSizeGreaterThan(1);
+        scenario.appendEvents(STREAM_NAME, List.of(KEY));
+        scenario.awaitResult(layouts.getLayout(STREAM_NAME));
+        AtomicInteger requestCount = countLayoutRequests();
+        var firstBatch = new CompletableFuture<EventBatch>();
+        var listener = new StreamReader.Listener() {
+            @Override
+            public void onEvents(EventBatch batch) {
+                firstBatch.complete(batch);
+            }
+
+            @Override
+            public void onEnd() {
+                firstBatch.cancel(false);
+            }
+
+            @Override
+            public void onFailure(TierstreamException error) {
+                firstBatch.completeExceptionally(error);
+            }
+        };
+
+        scenario.awaitResult(
+                LatestReader.open(scenario.getClient(), layouts, STREAM_NAME, ReaderOptions.DEFAULT, listener));
+
+        assertThat(scenario.awaitResult(firstBatch).events()).hasSize(1);
+        assertThat(requestCount).hasValue(0);
+    }
+
+    private AtomicInteger countLayoutRequests() {
         var requestCount = new AtomicInteger();
         scenario.world.getNetwork().addObserver((_, _, _, message) -> {
             if (message instanceof Request request && request.body() instanceof GetCurrentLayout) {
                 requestCount.incrementAndGet();
             }
         });
-
-        assertThat(findEvent()).isPresent();
-        assertThat(requestCount).hasValue(0);
+        return requestCount;
     }
 
     private void createStream(StreamConfig config) {

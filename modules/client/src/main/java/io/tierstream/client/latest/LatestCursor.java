@@ -65,6 +65,9 @@ final class LatestCursor {
     /** Up to this, the start time may have moved since, according to the pages that have arrived meanwhile. */
     private long maxStartMicros = Long.MIN_VALUE;
 
+    /** The same bound for a retention limit, which passes no untiered event. */
+    private long maxLimitMicros = Long.MIN_VALUE;
+
     private CompletableFuture<List<Event>> result = new CompletableFuture<>();
     private long meteredBytes;
     private boolean closed;
@@ -84,6 +87,7 @@ final class LatestCursor {
         boolean recentOnly = keys.isSingleKey() && getStream().config().isPartitioned();
 
         long maxOmittedMicros;
+        long minUntieredMicros = Long.MAX_VALUE;
 
         Source(int containerId) {
             this.containerId = containerId;
@@ -176,7 +180,7 @@ final class LatestCursor {
                 result.complete(events);
                 return;
             } else if (blocked != null) {
-                requests.add(needsStartTime(blocked.events.element()) ? fetchStartTime() : loadRecords(blocked));
+                requests.add(needsStartTime(blocked) ? fetchStartTime() : loadRecords(blocked));
             }
         }
         Futures.handleOutcome(
@@ -248,6 +252,8 @@ final class LatestCursor {
                     source.events.clear();
                     source.events.addAll(page.events());
                     maxStartMicros = Math.max(maxStartMicros, page.maxStartTimeMicros());
+                    maxLimitMicros = Math.max(maxLimitMicros, page.maxLimitTimeMicros());
+                    source.minUntieredMicros = page.minUntieredTimeMicros();
                     source.nextKey = page.nextKey();
                     source.maxOmittedMicros = page.maxOmittedTimeMicros();
                     addSegments(page.successors());
@@ -255,8 +261,10 @@ final class LatestCursor {
                 });
     }
 
-    private boolean needsStartTime(LatestEvent event) {
-        return event.appendTimeMicros() < maxStartMicros;
+    /** Returns whether the start time may have passed the first event of {@code source}. */
+    private boolean needsStartTime(Source source) {
+        long timeMicros = source.events.element().appendTimeMicros();
+        return timeMicros < maxStartMicros || timeMicros < Math.min(maxLimitMicros, source.minUntieredMicros);
     }
 
     /** Fails with {@code DATA_EXPIRED} if the stream's name has a new stream. */
@@ -271,6 +279,7 @@ final class LatestCursor {
                     }
                     startMicros = current.startTimeMicros();
                     maxStartMicros = Long.MIN_VALUE;
+                    maxLimitMicros = Long.MIN_VALUE;
                 });
     }
 
@@ -292,7 +301,7 @@ final class LatestCursor {
             }
             LatestEvent event = latest.events.element();
             if (event.appendTimeMicros() >= startMicros) {
-                if (needsStartTime(event) || event.record() == null) {
+                if (needsStartTime(latest) || event.record() == null) {
                     return latest;
                 }
                 output.add(decodeEvent(event));

@@ -73,6 +73,9 @@ public sealed interface LatestMessage extends Message {
      * @param maxStartTimeMicros the stream's start time may have moved up to this since the caller's layout. The page may omit
      *     earlier events, so an earlier event of any container needs a check against the controller's start time.
      * @param maxOmittedTimeMicros the page may lack events up to this append time because of {@code recentOnly}; otherwise 0
+     * @param maxLimitTimeMicros a retention limit may have moved the start time up to this. An earlier event of any container
+     *     needs the same check, unless it is at or after the {@code minUntieredTimeMicros} of its own page.
+     * @param minUntieredTimeMicros no retention limit has passed this append time; {@link Long#MAX_VALUE} if none is known
      */
     @TypeId(1381)
     record LatestEvents(
@@ -80,7 +83,9 @@ public sealed interface LatestMessage extends Message {
             @Nullable Bytes nextKey,
             List<SegmentInfo> successors,
             @Since(value = 5, ignorable = true) long maxStartTimeMicros,
-            @Since(value = 5, ignorable = true) long maxOmittedTimeMicros)
+            @Since(value = 5, ignorable = true) long maxOmittedTimeMicros,
+            @Since(value = 5, ignorable = true) long maxLimitTimeMicros,
+            @Since(value = 5, ignorable = true) long minUntieredTimeMicros)
             implements LatestMessage {}
 
     /** Asks for the records of events that {@link LatestEvents} named without them. The result is {@link LoadedEvents}. */

@@ -111,7 +111,8 @@ public final class LatestService {
         // Its first segments here may not exist yet, or it has been deleted.
         if (context.state().findStream(request.streamId()) == null) {
             request.segmentIds().forEach(segmentId -> checkExistence(segmentId, null));
-            return CompletableFuture.completedFuture(new LatestEvents(List.of(), null, List.of(), Long.MAX_VALUE, 0));
+            return CompletableFuture.completedFuture(
+                    new LatestEvents(List.of(), null, List.of(), Long.MAX_VALUE, 0, 0, Long.MAX_VALUE));
         }
         getStream(request.streamId());
         if (!request.keys().isSingleKey()) {
@@ -127,35 +128,36 @@ public final class LatestService {
                             ? CompletableFuture.completedFuture(new Found(recent.page(), recent.maxEarlierMicros()))
                             : addTieredEvents(request, recent).thenApply(page -> new Found(page, 0));
                 })
-                .thenCombine(findSuccessors(request), (found, successors) -> {
-                    KeyTable.Page page = found.page;
-                    StoredStream stream = getStream(request.streamId());
-                    List<LatestEvent> retained = page.events().stream()
-                            .filter(event -> event.appendTimeMicros() >= stream.getStartMicros())
-                            .toList();
-                    return new LatestEvents(
-                            retained,
-                            page.nextKey(),
-                            successors,
-                            estimateMaxStartMicros(stream, request.configVersion()),
-                            found.maxOmittedMicros);
-                });
+                .thenCombine(findSuccessors(request), (found, successors) -> createPage(request, found, successors));
     }
 
     /**
      * A container learns of a limit's start time only after the grace period. A limit passes only tiered events, and one of other
      * settings than the caller's is unknown. Half of an age limit is the margin for the error of the clocks.
      */
-    private long estimateMaxStartMicros(StoredStream stream, long callerConfigVersion) {
+    private LatestEvents createPage(FindLatestEvents request, Found found, List<SegmentInfo> successors) {
+        StoredStream stream = getStream(request.streamId());
         StreamConfig config = stream.getInfo().config();
         long limitMicros = Long.MIN_VALUE;
-        if (config.retentionBytes() > 0 || stream.getInfo().configVersion() != callerConfigVersion) {
-            limitMicros = stream.findMinUntieredMicros();
+        long minUntieredMicros = Long.MAX_VALUE;
+        if (config.retentionBytes() > 0 || stream.getInfo().configVersion() != request.configVersion()) {
+            minUntieredMicros = stream.findMinUntieredMicros();
+            limitMicros = minUntieredMicros;
         } else if (config.retentionMillis() > 0) {
             limitMicros =
                     context.clock().getTimeMicros() - TimeUnit.MILLISECONDS.toMicros(config.retentionMillis()) / 2;
         }
-        return Math.max(stream.getStartMicros(), limitMicros);
+        List<LatestEvent> retained = found.page.events().stream()
+                .filter(event -> event.appendTimeMicros() >= stream.getStartMicros())
+                .toList();
+        return new LatestEvents(
+                retained,
+                found.page.nextKey(),
+                successors,
+                stream.getStartMicros(),
+                found.maxOmittedMicros,
+                limitMicros,
+                minUntieredMicros);
     }
 
     private CompletableFuture<List<SegmentInfo>> findSuccessors(FindLatestEvents request) {
