@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -25,9 +26,16 @@ final class LagQuery {
     /** After this, a group that is far behind yields to those that have not been tried, and is repeated after them. */
     private static final long FIRST_ATTEMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** A group that needs no more fetches of tails than this, as one at a recent split, gets the whole first attempt. */
+    private static final int MIN_ROUND_COUNT = 2;
+
     private final ClusterClient cluster;
     private final Executor workers;
     private final int containerId;
+
+    /** The first attempt of any other group. At this duration, those of all groups take half of the timeout. */
+    private final long shareNanos;
+
     private final Deque<GroupKey> untriedGroups;
     private final Deque<GroupKey> deferredGroups = new ArrayDeque<>();
     private final Map<GroupKey, GroupLag> lags = new HashMap<>();
@@ -36,7 +44,8 @@ final class LagQuery {
 
     record GroupLag(long eventCount, int memberCount) {}
 
-    private LagQuery(ClusterClient cluster, Executor workers, int containerId, List<GroupKey> groups) {
+    private LagQuery(ClusterClient cluster, Executor workers, int containerId, List<GroupKey> groups, long shareNanos) {
+        this.shareNanos = shareNanos;
         this.cluster = cluster;
         this.workers = workers;
         this.containerId = containerId;
@@ -51,7 +60,9 @@ final class LagQuery {
             List<GroupKey> groups,
             int maxParallelCount,
             long timeoutNanos) {
-        var query = new LagQuery(cluster, workers, containerId, groups);
+        long shareNanos =
+                Math.min(timeoutNanos / 2 * maxParallelCount / Math.max(groups.size(), 1), FIRST_ATTEMPT_NANOS);
+        var query = new LagQuery(cluster, workers, containerId, groups, shareNanos);
         Timer timer = cluster.getLoop().schedule(timeoutNanos, () -> query.result.complete(query.lags));
         for (int count = 0; count < maxParallelCount; count++) {
             query.startNextGroup();
@@ -71,10 +82,12 @@ final class LagQuery {
 
     private void describeGroup(GroupKey group) {
         long startNanos = cluster.getLoop().getNanos();
-        BooleanSupplier yielding =
-                () -> !untriedGroups.isEmpty() && cluster.getLoop().getNanos() - startNanos > FIRST_ATTEMPT_NANOS;
+        var roundCount = new AtomicInteger();
+        BooleanSupplier overdue = () -> cluster.getLoop().getNanos() - startNanos
+                > (roundCount.get() < MIN_ROUND_COUNT ? FIRST_ATTEMPT_NANOS : shareNanos);
+        BooleanSupplier yielding = () -> !untriedGroups.isEmpty() && overdue.getAsBoolean();
         new GroupOperations(cluster.createCallScope(() -> result.isDone() || yielding.getAsBoolean()), workers)
-                .describeGroup(containerId, group)
+                .describeGroup(containerId, group, roundCount::incrementAndGet)
                 .whenCompleteAsync(
                         (description, error) -> {
                             if (error == null) {
@@ -83,8 +96,7 @@ final class LagQuery {
                                         new GroupLag(
                                                 description.lagEventCount(),
                                                 description.members().size()));
-                            } else if (Failures.unwrapError(error).isRetryable()
-                                    && cluster.getLoop().getNanos() - startNanos > FIRST_ATTEMPT_NANOS) {
+                            } else if (Failures.unwrapError(error).isRetryable() && overdue.getAsBoolean()) {
                                 deferredGroups.add(group);
                             }
                             runningCount--;

@@ -140,6 +140,23 @@ class HttpQueryLimitsTest {
         assertThat(requestCount).hasValue(0);
     }
 
+    @Test
+    void scrapeReportsAGroupAtTheTailAfterManyStoppedGroups() {
+        Layout layout = awaitResult(admin.createStream(STREAM_NAME, StreamConfig.DEFAULT, List.of()));
+        for (int index = 0; index < 250; index++) {
+            createGroup("stopped-" + index);
+        }
+        for (int count = 0; count < 100; count++) {
+            awaitResult(admin.scaleStream(STREAM_NAME, SPLIT_KEYS, List.of()));
+            awaitResult(admin.scaleStream(STREAM_NAME, List.of(), SPLIT_KEYS));
+        }
+        createGroup("working");
+        world.getNetwork().setLatency(Latency.between(Duration.ofMillis(10), Duration.ofMillis(12)));
+
+        assertThat(new String(awaitResult(createMonitor(layout).collectMetrics()), UTF_8).lines())
+                .anyMatch(line -> line.startsWith("tierstream_group_lag_events") && line.contains("\"working\""));
+    }
+
     private void createGroup(String name) {
         awaitResult(new GroupOperations(client, loop).resetGroup(STREAM_NAME, name, GroupStart.Boundary.TAIL));
     }

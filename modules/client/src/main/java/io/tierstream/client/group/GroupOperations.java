@@ -60,13 +60,16 @@ public final class GroupOperations {
         return StreamGroups.locateGroup(cluster, streamName, groupName)
                 .thenCompose(stream -> stream.detectDeletion(stream.fetchSnapshot(groupName)
                         .thenCompose(snapshot -> LagCounter.describeGroup(
-                                cluster, snapshot, stream.getStream().nonce()))));
+                                cluster, snapshot, stream.getStream().nonce(), () -> {}))));
     }
 
-    /** Describes a group whose coordinating container is known, without the controller. */
-    public CompletableFuture<GroupDescription> describeGroup(int containerId, GroupKey group) {
+    /**
+     * Describes a group whose coordinating container is known, without the controller. {@code roundListener} runs after each
+     * fetch of tails, of which a group at the tail needs one.
+     */
+    public CompletableFuture<GroupDescription> describeGroup(int containerId, GroupKey group, Runnable roundListener) {
         return cluster.callContainer(containerId, new DescribeGroup(group), GroupSnapshot.class)
-                .thenCompose(snapshot -> LagCounter.describeGroup(cluster, snapshot, null));
+                .thenCompose(snapshot -> LagCounter.describeGroup(cluster, snapshot, null, roundListener));
     }
 
     public CompletableFuture<Void> resetGroup(String streamName, String groupName, GroupStart start) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class LagCounter {
     private final ClusterClient cluster;
     private final GroupSnapshot snapshot;
+    private final Runnable roundListener;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
     /** Of the segments with a position. */
@@ -42,7 +43,8 @@ final class LagCounter {
 
     private long eventCount;
 
-    private LagCounter(ClusterClient cluster, GroupSnapshot snapshot) {
+    private LagCounter(ClusterClient cluster, GroupSnapshot snapshot, Runnable roundListener) {
+        this.roundListener = roundListener;
         this.cluster = cluster;
         this.snapshot = snapshot;
         for (SegmentState state : snapshot.segments()) {
@@ -51,9 +53,10 @@ final class LagCounter {
         }
     }
 
+    /** {@code roundListener} runs after each fetch of tails, which advances by one generation of successors. */
     static CompletableFuture<GroupDescription> describeGroup(
-            ClusterClient cluster, GroupSnapshot snapshot, @Nullable Long streamNonce) {
-        var counter = new LagCounter(cluster, snapshot);
+            ClusterClient cluster, GroupSnapshot snapshot, @Nullable Long streamNonce, Runnable roundListener) {
+        var counter = new LagCounter(cluster, snapshot, roundListener);
         counter.fetchPendingTails();
         return counter.completion.thenApply(ignored -> counter.createDescription(streamNonce));
     }
@@ -75,6 +78,7 @@ final class LagCounter {
                 StreamCut.fetchTails(cluster, List.copyOf(pendingSegments.values())),
                 tails -> {
                     tails.forEach(this::addTail);
+                    roundListener.run();
                     fetchPendingTails();
                 },
                 completion::completeExceptionally);
