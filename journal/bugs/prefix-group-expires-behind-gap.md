@@ -15,4 +15,4 @@ The same happened to any group that was stopped meanwhile, or commits its last r
 
 Groups of kafkajs and of an old Sarama release each received 40 of 40 records across a quiet period, a truncation and a restart.
 
-**Cost.** A consumer of a prefix topic is not told when unread records have expired, even with `auto.offset.reset=none`. With the default `latest`, it was not told either, and lost retained ones too.
+**Cost.** A consumer of a prefix topic is [not told](prefix-topic-skips-expired-records-silently.md) when unread records have expired, even with `auto.offset.reset=none`. With the default `latest`, it was not told either, and lost retained ones too.

@@ -11,6 +11,7 @@ import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.simulation.cluster.SimulatedNode;
+import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;
 import java.time.Duration;
 import java.time.Instant;
@@ -43,6 +44,23 @@ class RangeSearchTest {
         assertThat(new SimulatedConsumer(listeners, 1, TOPIC + ".one", 0).readToEnd(3))
                 .containsOnlyKeys(13L, 14L);
         assertThatThrownBy(() -> consumer.readToEnd(3)).isInstanceOf(OffsetOutOfRangeException.class);
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "prefix-topic-skips-expired-records-silently",
+            message = "Expecting code to raise a throwable")
+    void prefixTopicRefusesAnOffsetWhoseUnreadRecordsHaveExpired() {
+        listeners.awaitResult(listeners.admin.updateStream(
+                TOPIC,
+                new StreamUpdate(null, null, null),
+                TopicOptions.DEFAULT.withPrefixTopics(List.of(new PrefixTopic(TOPIC + ".one", Bytes.ofUtf8("1"))))));
+        appender.appendEvents("1", 13, 0);
+        truncateStream();
+        appender.appendEvents("1", 2, 0);
+
+        assertThatThrownBy(() -> new SimulatedConsumer(listeners, 1, TOPIC + ".one", 0).readToEnd(3))
+                .isInstanceOf(OffsetOutOfRangeException.class);
     }
 
     @Test
