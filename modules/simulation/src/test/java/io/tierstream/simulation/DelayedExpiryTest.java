@@ -12,6 +12,8 @@ import io.tierstream.client.StreamUpdate;
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.group.GroupMember;
 import io.tierstream.client.group.GroupOperations;
+import io.tierstream.client.latest.LatestReader;
+import io.tierstream.client.partition.LayoutCache;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.GetClusterStatus;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
@@ -113,6 +115,22 @@ class DelayedExpiryTest {
 
         Layout layout = fetchLayout();
         assertThat(layout.expiryTimeMicros()).as("the expiry time").isEqualTo(layout.startTimeMicros());
+    }
+
+    @Test
+    @ExpectedFailure(bug = "lookup-returns-event-of-pending-truncation", message = "the lookup with a cached layout")
+    void lookupOmitsAnEventBeforeTheStartTimeWhileTheScanRuns() {
+        var layouts = new LayoutCache(scenario.getClient());
+        Bytes key = Bytes.ofUtf8("aa");
+        Event event = scenario.awaitResult(LatestReader.findEvent(scenario.getClient(), layouts, STREAM_NAME, key))
+                .orElseThrow();
+        delayChunkReads(READ_DELAY);
+        assertTruncationWaits();
+        assertThat(fetchLayout().startTimeMicros()).isGreaterThan(event.appendTimeMicros());
+
+        assertThat(scenario.awaitResult(LatestReader.findEvent(scenario.getClient(), layouts, STREAM_NAME, key)))
+                .as("the lookup with a cached layout")
+                .isEmpty();
     }
 
     @Test
