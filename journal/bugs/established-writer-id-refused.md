@@ -10,6 +10,9 @@
 
 The tester also read that the client remembered the `UNSUPPORTED_VERSION` of a level-4 node as an acceptance, even after that node's upgrade. It now repeats such a check.
 
+A model tester of this fix found `established-writer-id-refused-in-upgrade`: if the principal's events were on a level-4 node, which cannot answer, another container's refusal decided.
+The check now refuses only once all of the stream's containers can answer, and until then each segment checks its batches, as in that release.
+
 **Limit.** An id that the last release let store a part of a refused import counts as established, and is refused only batch by batch.
 
 **Cost.** The result of `CheckWriterId` is the new message `WriterIdStatus`.

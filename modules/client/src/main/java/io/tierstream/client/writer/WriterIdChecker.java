@@ -37,17 +37,24 @@ final class WriterIdChecker {
                 .distinct()
                 .map(containerId -> sendCheck(containerId, check))
                 .toList();
-        // An id that has stored events for this principal continues. Each segment still checks its batches.
-        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-                .thenApply(ignored ->
-                        results.stream().allMatch(result -> result.join().isPresent()))
-                .exceptionallyCompose(failure -> results.stream()
-                                .anyMatch(result -> !result.isCompletedExceptionally()
-                                        && result.join()
-                                                .filter(WriterIdStatus::stored)
-                                                .isPresent())
-                        ? CompletableFuture.completedFuture(true)
-                        : CompletableFuture.failedFuture(failure))
+        // An id that has stored events for this principal continues, and a node of feature level 4 may have such
+        // events.
+        // Each segment still checks its batches.
+        CompletableFuture<Void> allResults = CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
+        return allResults
+                .handle((ignored, failure) -> {
+                    List<Optional<WriterIdStatus>> answers = results.stream()
+                            .filter(result -> !result.isCompletedExceptionally())
+                            .map(CompletableFuture::join)
+                            .toList();
+                    if (answers.stream().flatMap(Optional::stream).anyMatch(WriterIdStatus::stored)) {
+                        return true;
+                    } else if (answers.contains(Optional.empty())) {
+                        return false;
+                    }
+                    allResults.join();
+                    return true;
+                })
                 .thenAccept(conclusive -> {
                     if (!conclusive) {
                         return;

@@ -33,6 +33,14 @@ class WriterIdCheckerTest {
     }
 
     @Test
+    void acceptsAnIdThatTheContainerOfAnEarlierReleaseMayHaveStored() {
+        Message unsupported = new Failure(ErrorCode.UNSUPPORTED_VERSION, "unknown type");
+
+        assertThat(checkWriterId(REFUSAL, unsupported)).isCompleted();
+        assertThat(checkWriterId(REFUSAL, new WriterIdStatus(false))).isCompletedExceptionally();
+    }
+
+    @Test
     void acceptsAnIdThatAnotherContainerHasStored() {
         assertThat(checkWriterId(REFUSAL, new WriterIdStatus(true))).isCompleted();
     }
