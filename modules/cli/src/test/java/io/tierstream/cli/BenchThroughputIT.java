@@ -25,7 +25,7 @@ class BenchThroughputIT {
     void shardsOfAFleetRunCombineAndAMissingEventIsAViolation() throws IOException {
         CommandRunner commands = CLUSTER.getCommands();
         String run =
-                "bench fleet --seed 1 --rate 1000 --keys 1000 --writers 4 --warmup 1s --duration 7s --replay-age 1s --endpoints %s --start-at %d"
+                "bench fleet --rate 1000 --keys 1000 --writers 4 --warmup 1s --duration 7s --replay-age 1s --endpoints %s --start-at %d"
                         .formatted(commands.endpoints(), Instant.now().getEpochSecond() + START_DELAY_SECONDS);
         Process second = commands.startProcess(run + " --shard 1/2 --result 1.json");
         commands.runCommand(run + " --shard 0/2 --result 0.json");
@@ -34,7 +34,7 @@ class BenchThroughputIT {
         JsonNode report =
                 commands.runCommand("bench combine 1.json 0.json --json").parseJson();
 
-        assertThat(report.get("verified_event_count").asInt()).isBetween(7000, 8000);
+        assertThat(report.get("verified_event_count").asInt()).isBetween(7250, 8250);
         assertThat(report.get("replayed_event_count")).isEqualTo(report.get("verified_event_count"));
         assertThat(report.at("/windows/0/event_count").asInt()).isBetween(6500, 7500);
         assertThat(report.at("/dispatch/verified_event_count").asInt()).isPositive();

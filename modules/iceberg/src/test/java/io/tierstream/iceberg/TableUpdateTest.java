@@ -335,7 +335,6 @@ class TableUpdateTest {
         assertThat(loadTable().hasSnapshot()).isFalse();
     }
 
-    /** Has the feature level at which a chunk is appended when it is logged. {@link IncrementalReadTest} has the later ones. */
     static HistoryContext createContext(Duration retention) {
         return createContext(retention, RecordCodec.FORMAT_VERSION);
     }
