@@ -16,6 +16,8 @@ import io.tierstream.store.config.StoreConfig;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A slice of a shared chunk reaches its table before it expires, or else the table learns that it has missed events. */
 class SharedSliceExpiryTest extends StoreFixture {
@@ -45,6 +47,30 @@ class SharedSliceExpiryTest extends StoreFixture {
                 .singleElement()
                 .matches(change -> change.objectKey().contains("/compacted-unshared-"));
         assertThat(listChanges(STREAM.streamId())).isEmpty();
+    }
+
+    /** Merged slices would expire only together, so the stream would stay above its limit. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheSlicesOfAStreamAtItsSizeLimitIfNoneIsShared(boolean restarted) {
+        long streamId = 5;
+        StreamConfig config = StreamConfig.DEFAULT.withRetention(0, 2);
+        createSegments(new StreamInfo(streamId, "sized", config, 0), true, new SegmentInfo(streamId, KeyRange.ALL, 0));
+        TestConnection writer = connect().openWriter(SESSION);
+        for (int sequence = 0; sequence < 3; sequence++) {
+            writer.append(streamId, "a:" + sequence);
+            writer.append(ROOT, "a:" + sequence);
+            flushStream();
+        }
+        if (restarted) {
+            restartStore();
+        }
+
+        world.runFor(INTERVAL.multipliedBy(5));
+
+        assertThat(listChanges(streamId))
+                .hasSize(3)
+                .noneMatch(change -> change.objectKey().contains("/compacted-"));
     }
 
     @Test

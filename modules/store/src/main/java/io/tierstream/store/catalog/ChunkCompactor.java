@@ -37,6 +37,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites a stream's slices in shared and small chunks as chunks of its own, with merged slices. Each byte is encoded
@@ -116,9 +117,28 @@ final class ChunkCompactor {
                     .filter(stream -> isDue(stream, nowMicros))
                     .min(Comparator.comparingLong(
                             stream -> stream.getSliceTotals().compactableSinceMicros()))
-                    .map(stream -> compactStream(stream, slowBucketAllowed).thenApply(this::computeDelayNanos))
+                    .map(stream -> compactDueStream(stream, nowMicros, slowBucketAllowed)
+                            .thenApply(this::computeDelayNanos))
                     .orElseGet(() -> CompletableFuture.completedFuture(config.intervalNanos()));
         });
+    }
+
+    /**
+     * Searches first if only shared slices can make {@code stream} due, since its bounds may cover none. A compaction without
+     * them would only merge slices that a limit could have freed one by one. The search narrows the bounds.
+     */
+    private CompletableFuture<List<SliceEntry>> compactDueStream(
+            StoredStream stream, long nowMicros, boolean slowBucketAllowed) {
+        if (exceedsSizeOrAge(stream, nowMicros)) {
+            return compactStream(stream, slowBucketAllowed);
+        }
+        long streamId = stream.getInfo().streamId();
+        return sharedSearches
+                .requestRun(streamId)
+                .whenComplete((_, failure) -> pauseAfterFailure(streamId, failure))
+                .thenCompose(ranges -> ranges.isEmpty()
+                        ? CompletableFuture.completedFuture(List.of())
+                        : compactStream(stream, slowBucketAllowed));
     }
 
     /** Runs {@code task}, whose argument is whether it may read from an avoided bucket. */
@@ -232,13 +252,16 @@ final class ChunkCompactor {
     }
 
     private boolean isDue(StoredStream stream, long nowMicros) {
-        long dueMicros = nowMicros - TimeUnit.NANOSECONDS.toMicros(config.compactionAgeNanos());
-        SliceTotals totals = stream.getSliceTotals();
-        return totals.compactableBytes() > 0
-                && (totals.compactableBytes() >= config.compactionBytes()
-                        || totals.compactableSinceMicros() <= dueMicros
+        return stream.getSliceTotals().compactableBytes() > 0
+                && (exceedsSizeOrAge(stream, nowMicros)
                         || (config.tableEnabled() && stream.mayHaveSharedSlices() && isNearExpiry(stream, nowMicros)))
                 && mayRewrite(stream);
+    }
+
+    private boolean exceedsSizeOrAge(StoredStream stream, long nowMicros) {
+        long dueMicros = nowMicros - TimeUnit.NANOSECONDS.toMicros(config.compactionAgeNanos());
+        SliceTotals totals = stream.getSliceTotals();
+        return totals.compactableBytes() >= config.compactionBytes() || totals.compactableSinceMicros() <= dueMicros;
     }
 
     /**
@@ -276,14 +299,15 @@ final class ChunkCompactor {
                                 .thenCompose(contents -> rewriteLiveSlices(stream, sources, contents, true)
                                         .thenCompose(_ -> rewriteLiveSlices(stream, sources, contents, false)))
                                 .thenApply(_ -> sources))
-                .whenComplete((_, failure) -> {
-                    // A damaged chunk must not hold up the other streams.
-                    if (failure != null && !isSlowBucketFailure(failure)) {
-                        resumeNanosByStreamId.put(
-                                streamId,
-                                context.getLoop().getNanos() + FAILURE_PAUSE_INTERVALS * config.intervalNanos());
-                    }
-                });
+                .whenComplete((_, failure) -> pauseAfterFailure(streamId, failure));
+    }
+
+    /** A damaged chunk or index page must not hold up the other streams. */
+    private void pauseAfterFailure(long streamId, @Nullable Throwable failure) {
+        if (failure != null && !isSlowBucketFailure(failure)) {
+            resumeNanosByStreamId.put(
+                    streamId, context.getLoop().getNanos() + FAILURE_PAUSE_INTERVALS * config.intervalNanos());
+        }
     }
 
     /** Returns the slices of as many of the oldest windows as fit in one compaction, or else of some chunks of the oldest. */
