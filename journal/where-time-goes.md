@@ -186,3 +186,35 @@ roughly halved the worst window. One run of 62 s with those intervals, and prior
 
 Its nodes took 12.5 cores and its generator 10.2, and six threads waited for a core. Tiering, at 5.1 cores, and the generator's threads, at 4.7, remain the largest parts. About two cores fewer would leave the
 room that 1,800,000 events/s have; [tiering's roofline](transcoding.md#roofline) is half of its cost.
+
+## With TLS, and after the fixes of lost data
+
+`57f6ba49`, one run of 30 s after 25 in each column, without steal. Machine and pool rows are of the middle 15 to 18 s. The two kinds of machine have 32 virtual cores each.
+
+| | EPYC, 2,000,000/s | EPYC, 1,800,000/s with TLS | Xeon, 2,000,000/s | Xeon, 1,800,000/s with TLS |
+| --- | --- | --- | --- | --- |
+| Append: median, p99, worst window's p99 in ms; the limit is 0.7 | 10.5, 23, 25 | 13.2, 57, 68 | 9.5, 15.0, 15.6 | 10.0, 22, 28 |
+| CPU for each event; the limit is 7 µs, and 7.4 with TLS | 11.6 µs | 14.0 | 9.3 | 11.3 |
+| `client_queue`, median and p99 | 5.9; 9.9 | 6.9; 22 | 5.8; 6.6 | 5.8; 8.6 |
+| `container` | 1.2; 5.0 | 1.2; 8.2 | 1.1; 3.8 | 1.1; 5.1 |
+| `replica` | 1.0; 3.5 | 1.2; 6.4 | 0.8; 2.3 | 1.0; 4.1 |
+| `sync` | 2.6; 5.0 | 2.7; 5.9 | 2.6; 4.2 | 2.6; 4.6 |
+| `result` | 1.8; 6.7 | 2.7; 20 | 1.4; 3.5 | 1.6; 6.9 |
+| Computing, cores | 18.4 | 20.1 | 15.1 | 15.9 |
+| Sending: cores in the kernel; packets/s | 5.0; 167,000 | 5.4; 211,000 | 3.1; 141,000 | 3.1; 176,000 |
+| On disk: busy; MB/s | 67%; 1,170 | 64%; 1,060 | 67%; 1,170 | 63%; 1,060 |
+| Waiting: cores idle; threads without a core | 7.4; 9.2 | 5.7; 13.9 | 12.7; 0.7 | 12.1; 1.2 |
+| Loaded containers, and the cores of their loops and side threads | 5; 4.4 | 8; 6.2 | 4; 3.3 | 5; 4.1 |
+| The journal; tiering | 1.5; 5.0 | 1.8; 4.4 | 1.1; 4.7 | 1.5; 4.0 |
+| The generator's threads; writers' loops; readers | 5.3; 2.8; 2.7 | 4.3; 3.6; 2.9 | 3.9; 2.1; 2.4 | 3.5; 2.6; 2.5 |
+| Why the last were last | The generator's lag had a p99 of 6.7 ms | A lag of 30 ms | No stage stands out | Client loops stalled for 200 ms when two more containers were loaded |
+
+The limit with TLS adds 0.2 µs for encrypting and as much for decrypting an event's 950 bytes; that is an estimate.
+
+**The machines are busy, so each event must cost less.** TLS adds 2.0 to 2.4 µs, five times its limit or more. It fills the loops, so more containers are loaded, and every writer then sends more requests.
+
+The fixes cost no CPU that these runs can show. In alternating runs on the EPYC machine, `8798e18f` took 12.5 and 12.5 server cores without TLS, against 12.2 and 12.6, and 14.6 with it, against 14.4.
+Three of those four runs without TLS lost a core to steal, and had worst windows of 69 to 190 ms.
+
+These virtual machines' kernel has a setting that packs threads on few cores (`sched_vcpu_pack`). It probably explains why threads wait beside idle cores from about 70% utilization.
+It belongs to the platform, and was not changed to test that.
