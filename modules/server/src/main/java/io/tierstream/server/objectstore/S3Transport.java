@@ -100,7 +100,8 @@ final class S3Transport implements AutoCloseable {
                         .apiCallTimeout(settings.requestTimeout()))
                 .asyncConfiguration(configuration -> configuration.advancedOption(
                         SdkAdvancedAsyncClientOption.FUTURE_COMPLETION_EXECUTOR, completionExecutor))
-                .httpClientBuilder(createHttpClientBuilder(group))
+                .httpClientBuilder(defaults -> new LateCancellationFilter(
+                        createHttpClientBuilder(group).buildWithDefaults(defaults)))
                 .build();
     }
 
