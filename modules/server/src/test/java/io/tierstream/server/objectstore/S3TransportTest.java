@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpServer;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
@@ -45,7 +46,7 @@ class S3TransportTest {
     @ValueSource(booleans = {false, true})
     void keepsTheConnectionAfterAnErrorResponse(boolean hasBody) throws IOException {
         Set<InetSocketAddress> clientAddresses = ConcurrentHashMap.newKeySet();
-        HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
             clientAddresses.add(exchange.getRemoteAddress());
             byte[] body = (hasBody ? "<Error><Code>NoSuchKey</Code></Error>" : "").getBytes(StandardCharsets.UTF_8);
             exchange.sendResponseHeaders(404, hasBody ? body.length : -1);
