@@ -13,3 +13,6 @@ Nodes read absent owner and fence records all the time, so they had the same rac
 **Test.** `S3TransportTest.keepsTheConnectionAfterAnErrorResponse` uses that: five requests took five connections, and now take one.
 
 **Cost.** Four small objects for each request. A timeout that coincides with the end of its response can still close a pooled connection.
+
+**A second stack trace** appeared in the adapter's tests on busy cores, at `close`: one I/O thread ended after its quiet period of 50 ms, and rejected the task of another that had waited for a core.
+`EventLoopGroups.awaitIdle` now holds all loops at a barrier until their queues are empty. `EventLoopGroupsTest` covers that function; no test forces the delay within the SDK's pool.

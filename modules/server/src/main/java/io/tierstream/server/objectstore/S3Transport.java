@@ -135,9 +135,11 @@ final class S3Transport implements AutoCloseable {
         if (client != null) {
             client.close();
         }
-        if (eventLoops != null) {
-            // Closing a connection submits tasks of the connection pool to other loops, hence the quiet period.
+        if (eventLoops != null && !eventLoops.isShuttingDown()) {
+            // Closing a connection submits tasks of the connection pool to other loops. The quiet period is for those
+            // that were not yet registered.
             channels.close(Channel::isRegistered);
+            EventLoopGroups.awaitIdle(eventLoops);
             eventLoops.shutdownGracefully(50, 5000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
         }
     }

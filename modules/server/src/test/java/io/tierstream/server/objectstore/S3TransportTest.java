@@ -46,13 +46,15 @@ class S3TransportTest {
     @ValueSource(booleans = {false, true})
     void keepsTheConnectionAfterAnErrorResponse(boolean hasBody) throws IOException {
         Set<InetSocketAddress> clientAddresses = ConcurrentHashMap.newKeySet();
-        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
-            clientAddresses.add(exchange.getRemoteAddress());
-            byte[] body = (hasBody ? "<Error><Code>NoSuchKey</Code></Error>" : "").getBytes(StandardCharsets.UTF_8);
-            exchange.sendResponseHeaders(404, hasBody ? body.length : -1);
-            exchange.getResponseBody().write(body);
-            exchange.close();
-        });
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    clientAddresses.add(exchange.getRemoteAddress());
+                    byte[] body =
+                            (hasBody ? "<Error><Code>NoSuchKey</Code></Error>" : "").getBytes(StandardCharsets.UTF_8);
+                    exchange.sendResponseHeaders(404, hasBody ? body.length : -1);
+                    exchange.getResponseBody().write(body);
+                    exchange.close();
+                });
         server.start();
         var settings = new S3Settings(
                 URI.create("http://127.0.0.1:" + server.getAddress().getPort()),
