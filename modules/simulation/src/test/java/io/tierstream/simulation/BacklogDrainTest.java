@@ -16,7 +16,6 @@ import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.store.config.StoreConfig;
-import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedWorld;
 import java.time.Duration;
 import java.util.List;
@@ -41,7 +40,6 @@ class BacklogDrainTest {
     private long maxLatencyNanos;
 
     @Test
-    @ExpectedFailure(bug = "backlog-reads-delay-appends", message = "latency during the drain")
     void readingABacklogLeavesTheDisksEnoughTimeForAppends() {
         startCluster();
         runLoad(Duration.ofSeconds(1));

@@ -205,8 +205,8 @@ final class EntryStore {
         }
     }
 
-    /** Passes the result of {@code request} to {@code consumer}, which owns it, possibly inside this call. */
-    void readEntries(ContainerEntries container, ReadEntries request, Consumer<Message> consumer) {
+    /** Passes the result of {@code request} to {@code consumer}, which owns it, possibly inside this call. Returns the bytes to read. */
+    int readEntries(ContainerEntries container, ReadEntries request, Consumer<Message> consumer) {
         long firstIndex = request.range().firstIndex();
         EpochEntries epoch = container.findEpoch(request.writerEpoch());
         List<Span> spans = new ArrayList<>();
@@ -214,7 +214,7 @@ final class EntryStore {
                 epoch == null ? List.of() : epoch.selectEntries(request.range(), request.maxBytes(), spans);
         if (epoch == null || entries.isEmpty()) {
             consumer.accept(explainAbsence(container, request));
-            return;
+            return 0;
         }
         List<EntryInfo> infos = entries.stream().map(StoredEntry::getInfo).toList();
         disk.read(spans, content -> {
@@ -236,6 +236,7 @@ final class EntryStore {
                 consumer.accept(createEntries(request, infos.subList(0, intactCount), content));
             }
         });
+        return infos.stream().mapToInt(EntryInfo::length).sum();
     }
 
     void close() {

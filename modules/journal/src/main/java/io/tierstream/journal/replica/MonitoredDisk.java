@@ -5,6 +5,7 @@ import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocolserver.runtime.Disk;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Measures for how long a {@link Disk} has completed none of its pending writes. Confined to its event loop. */
 final class MonitoredDisk implements Disk {
@@ -12,10 +13,16 @@ final class MonitoredDisk implements Disk {
     private final Disk disk;
     private int pendingCount;
     private long progressNanos;
+    private LongConsumer writeListener = _ -> {};
 
     MonitoredDisk(EventLoop loop, Disk disk) {
         this.loop = loop;
         this.disk = disk;
+    }
+
+    /** {@code listener} gets the nanoseconds that each write took after the one before it had completed. */
+    void setWriteListener(LongConsumer listener) {
+        writeListener = listener;
     }
 
     long getStalledNanos() {
@@ -43,9 +50,11 @@ final class MonitoredDisk implements Disk {
             progressNanos = loop.getNanos();
         }
         disk.writeInOrder(writes, () -> {
+            long durationNanos = getStalledNanos();
             pendingCount--;
-            progressNanos = loop.getNanos();
+            progressNanos += durationNanos;
             onSynced.run();
+            writeListener.accept(durationNanos);
         });
     }
 

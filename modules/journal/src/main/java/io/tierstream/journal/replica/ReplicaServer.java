@@ -57,6 +57,7 @@ final class ReplicaServer {
         this.store = store;
         this.disk = disk;
         this.reads = new ReadQueue(store);
+        disk.setWriteListener(reads::recordWrite);
         this.truncationRelay = truncationRelay;
     }
 
