@@ -218,6 +218,7 @@ public final class NodeProcess implements AutoCloseable {
             Future<@Nullable ObjectStore> objectStore =
                     starter.submit(() -> openObjectStore(runtime.getProblemRegistry()));
             Future<@Nullable FileDisk> disk = starter.submit(() -> openDisk(journalConfig));
+            DescriptorTable.reserveCapacity();
             runtime.enableSideThreads(SIDE_THREAD_CPU_PERCENT, new DescriptorDuplicator());
             NettyServer server = runtime.listen(
                     config.getValue(Settings.LISTEN_HOST),
