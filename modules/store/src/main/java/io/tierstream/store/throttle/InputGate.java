@@ -16,7 +16,8 @@ import java.util.concurrent.TimeUnit;
  * {@link CongestionWindow}, or what its {@linkplain SteadyRates steady rate} appends in {@link #STEADY_HORIZON_SECONDS} if that is
  * more. A stream that is alone on its node has no such limit. Beyond the container's own limit, any request pauses its connection.
  * Paused connections {@linkplain TurnQueue take turns}, and while a stream has any, its other large requests join them.
- * All do while new connections wait for their start, which long iterations would postpone.
+ * All do while new connections wait for their start, which long iterations would postpone. A connection's first request is read
+ * before it can be paused, so no connection starts while a window of those that exceeded a limit is uncommitted.
  */
 public final class InputGate {
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -47,6 +48,7 @@ public final class InputGate {
     private final TurnQueue turns;
     private final ConnectionStarter starter;
 
+    private long firstRequestBytes;
     private long intervalStartNanos;
     private long cpuLimitEndNanos;
     private long measurementEndNanos;
@@ -59,6 +61,11 @@ public final class InputGate {
 
         /** Tells the client that the container works, and that its requests wait for their turn. */
         void sendPauseNotice();
+
+        /** Returns whether any request has been answered. */
+        default boolean isAnswered() {
+            return true;
+        }
     }
 
     /** One stream's recent appends. */
@@ -88,6 +95,7 @@ public final class InputGate {
         final Flow flow;
         final long endIndex;
         long byteCount;
+        long firstRequestBytes;
 
         Charge(Flow flow, long endIndex) {
             this.flow = flow;
@@ -120,10 +128,15 @@ public final class InputGate {
     public void recordRequest(Input input, long streamId, long logBytes, long plainBytes, long nowNanos) {
         Flow flow = chargeFlow(streamId, logBytes);
         boolean large = plainBytes >= largeRequestBytes;
-        if (large
-                && (flow.hasPauses()
-                        || starter.hasWaitingConnections()
-                        || isOverLimit(flow, flow.uncommittedBytes, nowNanos))) {
+        boolean excessive = large && isOverLimit(flow, flow.uncommittedBytes, nowNanos);
+        if (excessive && logBytes > 0 && !input.isAnswered()) {
+            charges.getLast().firstRequestBytes += logBytes;
+            firstRequestBytes += logBytes;
+            if (firstRequestBytes > window.getBytes()) {
+                starter.setSuspended(true);
+            }
+        }
+        if (excessive || (large && (flow.hasPauses() || starter.hasWaitingConnections()))) {
             window.recordRequest(logBytes);
             flow.pausedInInterval |= hasLimit(flow, nowNanos);
             turns.pauseInput(input, flow, logBytes, plainBytes, true);
@@ -145,12 +158,14 @@ public final class InputGate {
         while (!charges.isEmpty() && charges.getFirst().endIndex <= committedIndex) {
             Charge charge = charges.removeFirst();
             charge.flow.uncommittedBytes -= charge.byteCount;
+            firstRequestBytes -= charge.firstRequestBytes;
         }
         long nowNanos = context.loop().getNanos();
         if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
             finishInterval(nowNanos);
         }
         turns.onCommitted(nowNanos);
+        starter.setSuspended(firstRequestBytes > window.getBytes());
     }
 
     private Flow chargeFlow(long streamId, long byteCount) {
