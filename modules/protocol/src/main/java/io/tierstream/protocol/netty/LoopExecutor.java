@@ -25,7 +25,11 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
     /** A short command ends before this, and so never loads the management classes. */
     private static final long FIRST_SAMPLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** An accepted socket costs its loop about 50 µs before its service can pause it. Thousands may arrive at once. */
+    static final int MAX_ADOPTIONS_PER_ITERATION = 16;
+
     private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
+    private final Queue<Runnable> adoptionTasks = PlatformDependent.newMpscQueue();
     private final Queue<Runnable> flushTasks = new ArrayDeque<>();
     private final Consumer<Throwable> fatalErrorHandler;
     private final PollModerator moderator = new PollModerator(System.nanoTime(), new CpuMeter()::getCpuPercent);
@@ -60,8 +64,17 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
 
     /** Queues {@code task} from any thread. */
     void submitTask(Runnable task) {
+        addTask(tasks, task);
+    }
+
+    /** Queues a task that takes over an accepted socket, from any thread. An iteration runs only a few of them. */
+    void submitAdoption(Runnable task) {
+        addTask(adoptionTasks, task);
+    }
+
+    private void addTask(Queue<Runnable> queue, Runnable task) {
         if (!stopped) {
-            tasks.add(task);
+            queue.add(task);
             wakeup(inEventLoop());
         }
     }
@@ -107,7 +120,7 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
 
     @Override
     protected boolean hasTasks() {
-        return super.hasTasks() || !tasks.isEmpty() || !flushTasks.isEmpty();
+        return super.hasTasks() || !tasks.isEmpty() || !adoptionTasks.isEmpty() || !flushTasks.isEmpty();
     }
 
     @Override
@@ -120,15 +133,20 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
         }
         int eventCount = super.runIo();
         moderator.recordPoll(eventCount, System.nanoTime());
-        for (int remainingCount = tasks.size(); remainingCount > 0; remainingCount--) {
-            runTaskGuarded(tasks.remove());
-        }
+        runTasks(adoptionTasks, MAX_ADOPTIONS_PER_ITERATION);
+        runTasks(tasks, Integer.MAX_VALUE);
         runAllTasks();
         for (Runnable flushTask = flushTasks.poll(); flushTask != null; flushTask = flushTasks.poll()) {
             runReportingErrors(flushTask);
         }
         finishIteration();
         return eventCount;
+    }
+
+    private void runTasks(Queue<Runnable> queue, int maxCount) {
+        for (int remainingCount = Math.min(queue.size(), maxCount); remainingCount > 0; remainingCount--) {
+            runTaskGuarded(queue.remove());
+        }
     }
 
     private void finishIteration() {
