@@ -355,7 +355,7 @@ The second run was ended during its verification, so its figures are the longest
 of a stall is detection and the resend, in which a writer's window grows again from one request.
 
 **Open: the drain.** When the cap was lifted on a backlog of 15 GB, journal syncs took up to 700 ms. A backlog is read back as fast as uploads complete, whatever that does to commits.
-[backlog-reads-delay-appends](bugs/backlog-reads-delay-appends.md) has the causes in smaller runs, one of which is fixed.
+[backlog-reads-delay-appends](bugs/backlog-reads-delay-appends.md) has the causes in smaller runs, and their fixes.
 
 ## Runs on release 0.1.0
 

@@ -1,6 +1,7 @@
 package io.tierstream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tierstream.client.WriterOptions;
 import io.tierstream.client.admin.AdminOperations;
 import io.tierstream.client.cluster.ClusterClient;
@@ -9,17 +10,12 @@ import io.tierstream.client.writer.WriterFactory;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.protocol.event.EventRecord;
 import io.tierstream.protocol.model.Bytes;
-import io.tierstream.protocol.model.Priority;
-import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.store.config.StoreConfig;
-import io.tierstream.testkit.Latency;
 import io.tierstream.testkit.SimulatedWorld;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;

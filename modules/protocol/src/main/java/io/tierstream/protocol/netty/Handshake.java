@@ -114,7 +114,9 @@ final class Handshake implements ChannelInput.Receiver {
         channel.deregister()
                 .addListener(deregistration -> acceptLoop.execute(() -> {
                     boolean channelOpen = channel.isOpen();
-                    binding.getLoop().getExecutor().submitAdoption(() -> startConnection(binding, peerKind, preamble, channelOpen));
+                    binding.getLoop()
+                            .getExecutor()
+                            .submitAdoption(() -> startConnection(binding, peerKind, preamble, channelOpen));
                 }));
     }
 
