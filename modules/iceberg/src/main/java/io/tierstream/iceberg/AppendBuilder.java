@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.stream.IntStream;
 import org.apache.iceberg.AppendFiles;
@@ -38,6 +40,10 @@ final class AppendBuilder {
     private final StoredTable base;
     private final RowSelection selection;
     private final TableMemory.Reservation memory;
+    private final Map<String, BigInteger> masksByKey;
+
+    /** Those of {@link #offerFooter}. */
+    private final Map<String, ChunkPlan> plansByKey = new ConcurrentHashMap<>();
 
     /** {@code unappendedChunks} has the mask of each chunk with slices for a later append. */
     record Append(Snapshot snapshot, Map<String, BigInteger> unappendedChunks) {}
@@ -48,12 +54,15 @@ final class AppendBuilder {
 
     private record ChunkResult(String key, BigInteger mask, boolean complete, List<DataFile> files, boolean copied) {}
 
+    /** {@code masksByKey} has the chunks to append, each with the slices that earlier versions have. */
     AppendBuilder(
             BlockingBucket bucket,
             ExecutorService executor,
             StoredTable base,
             RowSelection selection,
-            TableMemory.Reservation memory) {
+            TableMemory.Reservation memory,
+            Map<String, BigInteger> masksByKey) {
+        this.masksByKey = masksByKey;
         this.bucket = bucket;
         this.executor = executor;
         this.base = base;
@@ -74,13 +83,17 @@ final class AppendBuilder {
         return mask;
     }
 
-    /**
-     * Returns null if no append has exactly the new rows, or if a chunk cannot be read. That has been removed, so the table does not need it.
-     *
-     * @param masksByKey for each chunk, the slices that earlier versions have
-     */
+    /** Saves {@link #tryCreateAppend} a second read of the footer, if the whole chunk is due. It does not modify {@code chunk}. Thread-safe. */
+    void offerFooter(String key, long sizeBytes, ChunkMetadata chunk) {
+        if (BigInteger.ZERO.equals(masksByKey.get(key))
+                && chunk.listSlices().stream().noneMatch(selection::hasLaterEvents)) {
+            plansByKey.put(key, planChunk(key, sizeBytes, chunk, BigInteger.ZERO));
+        }
+    }
+
+    /** Returns null if no append has exactly the new rows, or if a chunk cannot be read. That has been removed, so the table does not need it. */
     @Nullable
-    Append tryCreateAppend(Map<String, BigInteger> masksByKey) {
+    Append tryCreateAppend() {
         if (masksByKey.containsValue(DIVIDED_SLICE)) {
             return null;
         }
@@ -113,9 +126,10 @@ final class AppendBuilder {
     }
 
     private ChunkResult appendChunk(String key, BigInteger previousMask) {
-        long sizeBytes = bucket.getObjectSize(key);
-        ChunkPlan plan = FooterReader.readFooter(
-                bucket, memory, key, sizeBytes, chunk -> planChunk(key, sizeBytes, chunk, previousMask));
+        ChunkPlan plan = Objects.requireNonNullElseGet(
+                plansByKey.get(key),
+                () -> FooterReader.readFooter(
+                        bucket, memory, key, (sizeBytes, chunk) -> planChunk(key, sizeBytes, chunk, previousMask)));
         List<DataFile> files = new ArrayList<>();
         if (plan.wholeFile != null) {
             files.add(plan.wholeFile);

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocolserver.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectTail;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -42,8 +43,8 @@ final class BlockingBucket {
                 sendRequest(() -> store.getRange(key, offset, length).thenApply(BlockingBucket::copyAndRelease)));
     }
 
-    long getObjectSize(String key) {
-        return sendRequest(() -> store.getObjectSize(key));
+    ObjectTail readTail(String key, int maxLength) {
+        return sendRequest(() -> store.getTail(key, maxLength));
     }
 
     void writeObject(String key, byte[] content) {

@@ -1,8 +1,8 @@
 package io.tierstream.iceberg;
 
-import io.netty.buffer.ByteBuf;
 import io.tierstream.chunk.ChunkMetadata;
-import java.util.function.Function;
+import io.tierstream.protocolserver.runtime.ObjectTail;
+import java.util.function.BiFunction;
 
 /** Reads the footers of chunks within the {@link TableMemory}. */
 final class FooterReader {
@@ -11,21 +11,22 @@ final class FooterReader {
 
     private FooterReader() {}
 
-    /** Returns the result of {@code reader}, which must not retain the footer. */
+    /** Returns the result of {@code reader}, which gets the size of the chunk too, and must not retain the footer. */
     static <T> T readFooter(
             BlockingBucket bucket,
             TableMemory.Reservation memory,
             String key,
-            long sizeBytes,
-            Function<ChunkMetadata, T> reader) {
-        int tailBytes = (int) Math.min(sizeBytes, TAIL_BYTES);
-        ByteBuf tail = bucket.readRange(key, sizeBytes - tailBytes, tailBytes);
-        int footerBytes = ChunkMetadata.getFooterLength(key, tail);
-        return footerBytes <= tailBytes
-                ? reader.apply(ChunkMetadata.decodeFooter(key, tail))
+            BiFunction<Long, ChunkMetadata, T> reader) {
+        ObjectTail tail = bucket.readTail(key, TAIL_BYTES);
+        long sizeBytes = tail.sizeBytes();
+        int footerBytes = ChunkMetadata.getFooterLength(key, tail.content());
+        return footerBytes <= tail.content().readableBytes()
+                ? reader.apply(sizeBytes, ChunkMetadata.decodeFooter(key, tail.content()))
                 : memory.runWithFooter(
                         footerBytes,
-                        () -> reader.apply(ChunkMetadata.decodeFooter(
-                                key, bucket.readRange(key, sizeBytes - footerBytes, footerBytes))));
+                        () -> reader.apply(
+                                sizeBytes,
+                                ChunkMetadata.decodeFooter(
+                                        key, bucket.readRange(key, sizeBytes - footerBytes, footerBytes))));
     }
 }

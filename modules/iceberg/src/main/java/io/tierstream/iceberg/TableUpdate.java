@@ -69,6 +69,9 @@ final class TableUpdate {
 
     private StoredTable staged;
 
+    /** Null if the version has no append. */
+    private @Nullable AppendBuilder appendBuilder;
+
     /** Whether a listing differs from the base by more than the logged changes, so that the base is of another history. */
     private boolean unloggedChange;
 
@@ -118,11 +121,13 @@ final class TableUpdate {
         Map<String, BigInteger> unappendedChunks;
         try {
             Map<String, BigInteger> candidates = incremental ? listAppendCandidates() : null;
-            Snapshot snapshot = createSnapshot();
-            AppendBuilder.Append append = candidates == null || unloggedChange
+            appendBuilder = candidates == null
                     ? null
-                    : new AppendBuilder(bucket, executor, base, deferred ? selection : RowSelection.ALL, memory)
-                            .tryCreateAppend(candidates);
+                    : new AppendBuilder(
+                            bucket, executor, base, deferred ? selection : RowSelection.ALL, memory, candidates);
+            Snapshot snapshot = createSnapshot();
+            AppendBuilder.Append append =
+                    appendBuilder == null || unloggedChange ? null : appendBuilder.tryCreateAppend();
             if (append == null) {
                 history = SnapshotHistory.restartHistory(snapshot, context.fetchTimeMillis());
                 unappendedChunks = deferred ? pendingMasks : Map.of();
@@ -306,12 +311,14 @@ final class TableUpdate {
     }
 
     private FileChange selectRows(String key, @Nullable TableFile stored) {
-        long sizeBytes = stored == null ? bucket.getObjectSize(key) : stored.data.fileSizeInBytes();
         return FooterReader.readFooter(
-                bucket, memory, key, sizeBytes, chunk -> selectRows(key, stored, sizeBytes, chunk));
+                bucket, memory, key, (sizeBytes, chunk) -> selectRows(key, stored, sizeBytes, chunk));
     }
 
     private FileChange selectRows(String key, @Nullable TableFile stored, long sizeBytes, ChunkMetadata chunk) {
+        if (appendBuilder != null) {
+            appendBuilder.offerFooter(key, sizeBytes, chunk);
+        }
         List<SliceStatistics> slices = chunk.listSlices();
         PendingChunk pending = slices.stream().anyMatch(selection::hasLaterEvents)
                 ? new PendingChunk(slices.getFirst().appendTimes().min(), AppendBuilder.computeMask(slices, selection))

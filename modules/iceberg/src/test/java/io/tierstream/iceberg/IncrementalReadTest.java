@@ -86,6 +86,17 @@ class IncrementalReadTest {
     }
 
     @Test
+    void readsTheFooterOfANewChunkOnce() throws Exception {
+        commitVersion(Map.of(1L, 0L), Set.of());
+        storeChunk("a", "1:0", "2:0");
+        storeChunk("b", "1:10");
+        commitVersion(Map.of(3L, 0L), Set.of("a", "b"));
+
+        assertThat(store.tailKeys).containsExactlyInAnyOrder("a", "b");
+        assertThat(readAppends()).containsExactly("", "1:0 1:10 2:0");
+    }
+
+    @Test
     void appendsTheRowsThatAnOverwriteHasHidden() throws Exception {
         commitVersion(Map.of(1L, 0L), Set.of());
         storeChunk("a", "1:0", "2:0");

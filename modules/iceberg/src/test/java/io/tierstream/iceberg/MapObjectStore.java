@@ -6,17 +6,21 @@ import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocolserver.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectTail;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** A bucket in memory that records which objects are read. */
 final class MapObjectStore implements ObjectStore {
     final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
     final Set<String> readKeys = ConcurrentHashMap.newKeySet();
+    final Queue<String> tailKeys = new ConcurrentLinkedQueue<>();
     private final String bucketName;
 
     MapObjectStore(String bucketName) {
@@ -49,6 +53,12 @@ final class MapObjectStore implements ObjectStore {
     @Override
     public CompletableFuture<Long> getObjectSize(String key) {
         return getObject(key).thenApply(content -> (long) content.capacity());
+    }
+
+    @Override
+    public CompletableFuture<ObjectTail> getTail(String key, int maxLength) {
+        tailKeys.add(key);
+        return ObjectStore.super.getTail(key, maxLength);
     }
 
     @Override

@@ -24,6 +24,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
     }
 
     @Override
+    public CompletableFuture<ObjectTail> getTail(String key, int maxLength) {
+        return delegate.getTail(key, maxLength);
+    }
+
+    @Override
     public CompletableFuture<ByteBuf> getRange(String key, long offset, int length) {
         return delegate.getRange(key, offset, length);
     }

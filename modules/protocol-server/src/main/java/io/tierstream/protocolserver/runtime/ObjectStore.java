@@ -76,6 +76,15 @@ public interface ObjectStore {
      */
     CompletableFuture<ByteBuf> getRange(String key, long offset, int length);
 
+    /** Reads the last {@code maxLength} bytes of an object that is not empty, or all of a shorter one. Fails as {@link #getRange} does. */
+    default CompletableFuture<ObjectTail> getTail(String key, int maxLength) {
+        return getObjectSize(key).thenCompose(sizeBytes -> {
+            int length = (int) Math.min(sizeBytes, maxLength);
+            return getRange(key, sizeBytes - length, length)
+                    .thenApply(content -> ObjectTail.copyAndRelease(sizeBytes, content));
+        });
+    }
+
     /**
      * Deletes at most {@link #MAX_DELETE_KEYS} objects, and returns the keys whose deletion failed. An absent object counts
      * as deleted.

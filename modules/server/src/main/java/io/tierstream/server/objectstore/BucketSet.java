@@ -11,6 +11,7 @@ import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocol.runtime.ProblemRegistry;
 import io.tierstream.protocolserver.runtime.ObjectRange;
 import io.tierstream.protocolserver.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectTail;
 import io.tierstream.store.catalog.FenceKeys;
 import io.tierstream.store.restore.ExtraBucketClaim;
 import java.time.Instant;
@@ -119,6 +120,11 @@ public final class BucketSet implements ObjectStore {
     @Override
     public CompletableFuture<Long> getObjectSize(String key) {
         return sendVerified(() -> getBucket(key).getObjectSize(key));
+    }
+
+    @Override
+    public CompletableFuture<ObjectTail> getTail(String key, int maxLength) {
+        return sendVerified(() -> getBucket(key).getTail(key, maxLength));
     }
 
     @Override

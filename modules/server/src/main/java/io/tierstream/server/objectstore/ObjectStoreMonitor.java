@@ -12,6 +12,7 @@ import io.tierstream.protocol.runtime.ProblemRegistry;
 import io.tierstream.protocolserver.runtime.ForwardingObjectStore;
 import io.tierstream.protocolserver.runtime.ObjectRange;
 import io.tierstream.protocolserver.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectTail;
 import io.tierstream.server.objectstore.RequestKindMonitor.Kind;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -168,6 +169,11 @@ public final class ObjectStoreMonitor extends ForwardingObjectStore {
     @Override
     public CompletableFuture<Long> getObjectSize(String key) {
         return observeRequest(key, timeRequest("head", delegate.getObjectSize(key)));
+    }
+
+    @Override
+    public CompletableFuture<ObjectTail> getTail(String key, int maxLength) {
+        return observeRequest(key, timeRequest("get", delegate.getTail(key, maxLength)));
     }
 
     @Override

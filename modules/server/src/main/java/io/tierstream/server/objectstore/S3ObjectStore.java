@@ -12,6 +12,7 @@ import io.tierstream.protocol.netty.NettyRuntime;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocolserver.runtime.ObjectRange;
 import io.tierstream.protocolserver.runtime.ObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectTail;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
@@ -265,13 +266,27 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<ObjectTail> getTail(String key, int maxLength) {
+        var download = RangeDownload.ofSuffix(allocator, maxLength);
+        return downloadRange(key, download)
+                .thenApply(content -> ObjectTail.copyAndRelease(download.getObjectBytes(), content))
+                // HTTP allows a service to ignore a range without a start.
+                .exceptionallyCompose(failure -> Completions.hasCode(failure, ErrorCode.DATA_CORRUPT)
+                        ? ObjectStore.super.getTail(key, maxLength)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    @Override
     public CompletableFuture<ByteBuf> getRange(String key, long offset, int length) {
         if (offset < 0 || length < 1) {
             return CompletableFuture.failedFuture(new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,
                     "offset=%d must be at least 0, and length=%d at least 1".formatted(offset, length)));
         }
-        var download = new RangeDownload(allocator, offset, length);
+        return downloadRange(key, new RangeDownload(allocator, offset, length));
+    }
+
+    private CompletableFuture<ByteBuf> downloadRange(String key, RangeDownload download) {
         return submitRequest(
                 "GET",
                 key,

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.runtime.Completions;
 import io.tierstream.protocolserver.runtime.ObjectRange;
+import io.tierstream.protocolserver.runtime.ObjectTail;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -83,6 +84,7 @@ class BrokenResponseTest {
         assertUnavailable(store.createObject("key", Unpooled.wrappedBuffer(new byte[1])));
         assertUnavailable(store.getObject("key"));
         assertUnavailable(store.getRange("key", 0, 1));
+        assertUnavailable(store.getTail("key", 1));
         assertUnavailable(store.getObjectSize("key"));
         assertUnavailable(store.fetchServerTime());
         assertUnavailable(store.abortUploads(_ -> true));
@@ -160,6 +162,26 @@ class BrokenResponseTest {
 
         responder = line -> answerNotFound(line, "NoSuchKey");
         assertFailure(store.getObjectSize("key"), ErrorCode.OBJECT_NOT_FOUND);
+    }
+
+    @Test
+    void readsATailWithOneRequestUnlessTheResponseHasAnotherRange() {
+        String partial = "HTTP/1.1 206 Partial Content\r\nConnection: close\r\nContent-Range: bytes %s/5\r\n";
+        String correct = formatResponse(partial.formatted("3-4"), "45");
+        for (String first :
+                List.of(correct, formatResponse(OK, "12345"), formatResponse(partial.formatted("0-1"), "12"))) {
+            List<String> methods = new CopyOnWriteArrayList<>();
+            responder = line -> {
+                methods.add(line.substring(0, line.indexOf(' ')));
+                return methods.size() == 1 ? first : line.startsWith("HEAD") ? formatHead(5) : correct;
+            };
+
+            ObjectTail tail = store.getTail("key", 2).join();
+
+            assertThat(tail.sizeBytes()).isEqualTo(5);
+            assertThat(tail.content().toString(US_ASCII)).isEqualTo("45");
+            assertThat(methods).isEqualTo(first.equals(correct) ? List.of("GET") : List.of("GET", "HEAD", "GET"));
+        }
     }
 
     private CompletableFuture<Void> composeObject() {

@@ -17,6 +17,7 @@ import io.tierstream.protocol.codec.ChecksummedBuffer;
 import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocolserver.runtime.ObjectTail;
 import io.tierstream.s3emulator.S3Emulator;
 import io.tierstream.s3emulator.S3EmulatorClient;
 import java.io.BufferedReader;
@@ -101,6 +102,16 @@ class S3ObjectStoreTest {
         assertThat(content.readerIndex()).isEqualTo(5);
         assertThat(content.release()).isTrue();
         assertThat(store.getUrl("a/b")).isEqualTo("s3://bucket/a/b");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "999, 999", "1000, 1000", "1001, 1000"})
+    void readsATailAndTheSizeOfItsObject(int maxLength, int expectedLength) throws Exception {
+        byte[] bytes = createBytes(1000);
+        store.putObject("key", Unpooled.wrappedBuffer(bytes)).get();
+
+        assertThat(store.getTail("key", maxLength).get())
+                .isEqualTo(new ObjectTail(1000, Unpooled.wrappedBuffer(bytes, 1000 - expectedLength, expectedLength)));
     }
 
     @Test
