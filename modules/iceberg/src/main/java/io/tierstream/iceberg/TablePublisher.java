@@ -26,7 +26,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
@@ -50,8 +52,8 @@ final class TablePublisher {
     private final TableCleaner cleaner;
     private final ExecutorService timers = createPool("table-timer-");
     private final ExecutorService requestExecutor = createPool("table-request-");
-    private final ExecutorService streamExecutor = createPool("table-stream-");
-    private final ExecutorService fileExecutor = createPool("table-file-");
+    private final ExecutorService streamExecutor = startWorkers("table-stream-");
+    private final ExecutorService fileExecutor = startWorkers("table-file-");
     private final Set<String> runningTasks = ConcurrentHashMap.newKeySet();
     private final Map<String, TaskFailure> failuresByTask = new ConcurrentHashMap<>();
     private final ContainerPoller<ChangedStreams> changePoller =
@@ -260,6 +262,19 @@ final class TablePublisher {
             }
             return true;
         });
+    }
+
+    /** Starts all threads now, so that they inherit the caller's low priority. Virtual threads have that of whichever carrier runs them. */
+    static ExecutorService startWorkers(String namePrefix) {
+        var workers = new ThreadPoolExecutor(
+                THREADS_PER_POOL,
+                THREADS_PER_POOL,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+        workers.prestartAllCoreThreads();
+        return workers;
     }
 
     private static ExecutorService createPool(String namePrefix) {
