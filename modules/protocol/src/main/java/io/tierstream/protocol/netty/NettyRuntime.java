@@ -122,7 +122,7 @@ public final class NettyRuntime implements AutoCloseable {
 
     /**
      * Lets a loop that uses {@code minCpuPercent} of its core hand work to a {@linkplain EventLoop#findSideThread side thread}, its
-     * large socket writes included.
+     * large socket writes and their encryption included.
      *
      * @param duplicator calls {@code dup}, which this module's Java version cannot
      */
@@ -185,10 +185,9 @@ public final class NettyRuntime implements AutoCloseable {
         return loop;
     }
 
-    /** Returns null with TLS, since only plaintext can bypass a channel's pipeline. */
     @Nullable
     IntUnaryOperator getDescriptorDuplicator() {
-        return tls == null ? descriptorDuplicator : null;
+        return descriptorDuplicator;
     }
 
     OutlierLog getOutlierLog() {

@@ -348,7 +348,9 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
         }
         encoder.drainBuffers(buffer -> socket.write(buffer, socket.voidPromise()));
         if (isOpen()) {
-            socket.flush();
+            if (getQueuedBytes() > 0) {
+                socket.flush();
+            }
             watchBacklog();
             return;
         }
@@ -369,6 +371,10 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
         if (sideThread == null || duplicator == null || !(socket instanceof UnixChannel unixSocket)) {
             return false;
         }
+        BulkEncryption encryption = BulkEncryption.findEncryption(socket);
+        if (encryption == null && loop.getRuntime().getTls() != null) {
+            return false;
+        }
         // The loop may close the channel at any time, after which its descriptor can name another file.
         int descriptor = duplicator.applyAsInt(unixSocket.fd().intValue());
         if (descriptor < 0) {
@@ -377,20 +383,23 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
         List<ByteBuf> buffers = new ArrayList<>();
         encoder.drainBuffers(buffers::add);
         bulkBytes = byteCount;
-        sideThread.execute(
-                new BulkWrite(descriptor, buffers, () -> loop.execute(() -> finishBulkWrite(socket, buffers))));
+        var write = new BulkWrite(descriptor, buffers, encryption);
+        sideThread.execute(() -> {
+            try {
+                write.writeOutput();
+            } finally {
+                loop.execute(() -> finishBulkWrite(socket, write));
+            }
+        });
         return true;
     }
 
-    private void finishBulkWrite(Channel socket, List<ByteBuf> buffers) {
+    private void finishBulkWrite(Channel socket, BulkWrite write) {
         bulkBytes = 0;
-        for (ByteBuf buffer : buffers) {
-            if (buffer.isReadable() && state == SocketState.CONNECTED) {
-                socket.write(buffer, socket.voidPromise());
-            } else {
-                buffer.release();
-            }
+        if (state == SocketState.CONNECTED) {
+            write.queueRemainder(socket);
         }
+        write.releaseBuffers();
         requestFlush();
     }
 
