@@ -125,3 +125,28 @@ Two variants were measured against the final rules, and neither is the default:
   step repeated. Stores are now ordered by their count of containers first. `HealthTest` reproduces it; the fleet has not run since. In that run, six servers carried 16 to 51 MB/s beside others at their limit of 117, some of them with little steal.
   How much of that was this defect, and how much their weights, is not known.
 - **That any store without load is relief.** A starved replica made its owners late, and received their segments before its own weight had fallen. A store that has just become late is no longer activated.
+
+## Twelve nodes on one machine
+
+At 800,000 telemetry events/s, twelve nodes had a p99 of about a second, where three hold twice that rate.
+
+**The cause was a runaway growth onto stores without compiled code.** A store's first load takes about 10 core-seconds of compilation, despite its warm-up, and its commits take 8 to 35 ms meanwhile. The controller's log of one run shows the steps:
+
+1. One journal sync of 87 ms raised the average delay, so that the uncommitted bytes exceeded their limit for three rounds. Three containers became six. In another run, 946 MB/s at an ordinary 2.7 ms sufficed.
+2. The upper median of six delays was that of a new store, so 1.25 s later there were twelve.
+3. Nine nodes compiled at once, no core was idle, and the generator fell behind for 12 s. The count then shrank in three steps.
+
+Uncommitted bytes now count only while commits take over 4 ms, the median is the lower one, and commits must be late for four rounds instead of three. `ColdStoreTest` covers each. They were not timed apart.
+
+`cluster start --nodes 12` and `bench ingest --payload telemetry --rate 800000 --warmup 20s`, on 22 cores of a busy machine, with journals on one disk. Each row is one run.
+
+| Build | Events/s | Most containers | Worst second's p99 in the warm-up, ms | Worst window's p99, ms |
+| --- | --- | --- | --- | --- |
+| Before | 600,000 | Not recorded | 80 | 12.2 |
+| Before | 800,000 | 12 | 2,293 | 100 |
+| With only [the limit on moves](bugs/balancer-never-settles.md) | 800,000 | 6 | 284 | 17.2 |
+| With these rules too | 800,000 | 4 | 131 | 11.6 |
+
+**Wrong guess.** That journals without preallocation were the cause. They are the same in all rows, and `sync` had a p99 of 3 to 5 ms in each.
+
+A store that is really needed still receives its whole share at once, and its keys have a p99 of 50 to 300 ms for several seconds. A gradual start was not built.

@@ -23,22 +23,22 @@ A store that is late under more load than any other has no peers, and so is over
 
 | Delay | Probe | Late beyond | For |
 | --- | --- | --- | --- |
-| Threads | The timers of the most punctual container loop | 2 ms and 4 times the peers | 1.25 s |
-| Appends | A timer, and then a wait for the commit of all entries | 10 ms and twice the peers | 0.75 s |
-| Tiering | An empty task on the tiering threads | 1 s and 4 times the peers | 1.25 s |
+| Threads | The timers of the most punctual container loop | 2 ms and 4 times the peers | 2 s |
+| Appends | A timer, and then a wait for the commit of all entries | 10 ms and twice the peers | 2 s |
+| Tiering | An empty task on the tiering threads | 1 s and 4 times the peers | 2 s |
 
 **There are two responses, because they differ in cost.** Moving a segment pauses its keys for milliseconds, so a wrong verdict is cheap, and the thresholds can be low. Moving a container stalls
 its keys for a recovery, so [probation](grey-failures.md) keeps its thresholds of seconds.
 
 - While a store is late, its weight falls by a factor of 0.3 to 0.85 every 750 ms. Below 0.25 it counts as 0: segments leave, and logs take another replica of its zone. The load poll names such nodes.
 - The weight returns in 4 s. That time doubles with each relapse, up to 4 minutes, so the weight of a machine that stays slower settles near its capacity.
-- While the peers' own appends take over 7 ms, they have no spare capacity. A store with late appends then keeps 0.3, and one with late threads the square of the limit's ratio to its delay.
+- While the peers' own appends take over 7 ms, they have no spare capacity. A late store then keeps the square of the limit's ratio to its delay, and with late appends at least 0.3.
 - A throttled segment keeps the load that it had before, and a throttled store receives none.
 - A failed store's loaded containers go to the stores with the least load for their weight.
 
 ## Measurements
 
-Nine nodes on a quiet 32-core machine, 80,000 JSON events/s, one run of each fault. Keys were sampled once a second.
+Nine nodes on a quiet 32-core machine, 80,000 JSON events/s, one run of each fault. Keys were sampled once a second. The delays then counted after 0.75 to 1.25 s, which [caused too many moves](bugs/balancer-never-settles.md).
 
 | Fault of a loaded node | It owned no key after |
 | --- | --- |

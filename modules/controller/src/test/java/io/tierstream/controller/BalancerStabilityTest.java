@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.SegmentInfo;
-import io.tierstream.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -28,7 +27,6 @@ class BalancerStabilityTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "balancer-never-settles", message = "the segments replaced in a minute")
     void settlesWhileOneMachineAtATimeRunsAtHalfSpeed() {
         assertLayoutSettles(2);
     }

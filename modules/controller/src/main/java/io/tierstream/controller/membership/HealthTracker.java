@@ -116,7 +116,18 @@ public final class HealthTracker {
                         ? Health.createFailure(Cause.UNREACHABLE)
                         : HealthPolicy.assessStore(nodeId, report, hasLeader && isRecovering(view, store), baseline);
             }
+            boolean hadFullWeight = store.weight.getWeight() == 1;
+            boolean wasExcluded = store.weight.getWeight() == 0;
             store.weight.update(health, elapsedNanos);
+            double weight = store.weight.getWeight();
+            if (report != null && ((hadFullWeight && weight < 1) || (!wasExcluded && weight == 0))) {
+                LOG.info(
+                        "nodeId={} {}: cause={} {}",
+                        nodeId,
+                        weight == 0 ? "receives no load" : "loses weight",
+                        health.cause(),
+                        report.delays());
+            }
             Cause symptom = health.cause();
             if (symptom == null || !symptom.isFailure()) {
                 store.symptomNanos = Math.clamp(store.symptomNanos - elapsedNanos, 0, MAX_SYMPTOM_MEMORY_NANOS);

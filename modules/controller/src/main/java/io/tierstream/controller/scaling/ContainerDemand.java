@@ -38,6 +38,9 @@ final class ContainerDemand {
 
     private static final double MAX_UNCOMMITTED_BYTES = PREFERRED_UNCOMMITTED_BYTES * Placement.MAX_IMBALANCE_RATIO;
 
+    /** Shorter commits have no queue on a link, whatever their bytes, and gain nothing from a store that must compile its code first. */
+    private static final long MIN_QUEUEING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
     /** A failure then stalls only a part of the keys, and the stores that take over run compiled code. */
     private static final int MIN_STORE_COUNT = 3;
 
@@ -52,11 +55,13 @@ final class ContainerDemand {
     /** One round can be a pause of the collector or the disk. */
     private static final int BUSY_ROUNDS = 2;
 
-    private static final int LATE_ROUNDS = 3;
+    /** A stall of half a second can appear in three reports. */
+    private static final int LATE_ROUNDS = 4;
 
     /** The time with spare capacity before containers are emptied. It quadruples whenever that has proved wrong. */
     private static final long MIN_SHRINK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+    /** It also applies under a steady load, where spare capacity may be a phase of the machines. */
     private static final long MAX_SHRINK_DELAY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
     /** A growth within this time after a shrink shows that the shrink was wrong. */
@@ -79,7 +84,7 @@ final class ContainerDemand {
     }
 
     /** Returns the next count of {@code active}, or 0 until a container has load. Called once per poll interval. */
-    int computeCount(List<Store> stores, List<ContainerLoad> active) {
+    int computeCount(List<Store> stores, List<ContainerLoad> active, boolean steady) {
         int count = active.size();
         if (count == 0) {
             return 0;
@@ -99,10 +104,11 @@ final class ContainerDemand {
                 Math.ceilDiv(
                         (int) ContainerLoad.computeSum(active, ContainerLoad::getSegmentCount), MAX_SEGMENT_COUNT));
         double uncommittedBytes = load * averageDelayNanos / 1e9;
-        boolean late = delayNanos > MAX_DELAY_NANOS || uncommittedBytes > MAX_UNCOMMITTED_BYTES * count;
+        boolean late = delayNanos > MAX_DELAY_NANOS
+                || (delayNanos > MIN_QUEUEING_DELAY_NANOS && uncommittedBytes > MAX_UNCOMMITTED_BYTES * count);
         int nextCount = tryGrowth(stores, count, cpuPercent, late);
         if (nextCount == count) {
-            nextCount = tryShrink(count, minCount, usableStoreCount, uncommittedBytes);
+            nextCount = tryShrink(count, minCount, usableStoreCount, uncommittedBytes, steady);
         }
         if (nextCount != count) {
             LOG.info(
@@ -142,7 +148,7 @@ final class ContainerDemand {
     }
 
     /** Returns a lower count if it has long sufficed, even with CPU and delay proportional to load, and otherwise {@code count}. */
-    private int tryShrink(int count, int minCount, long storeCount, double uncommittedBytes) {
+    private int tryShrink(int count, int minCount, long storeCount, double uncommittedBytes, boolean steady) {
         double neededStoreCount = Math.max(
                 count * averageDelayNanos / PREFERRED_DELAY_NANOS, uncommittedBytes / PREFERRED_UNCOMMITTED_BYTES);
         double neededCount = Math.max(
@@ -150,7 +156,7 @@ final class ContainerDemand {
                 Math.min(neededStoreCount, (double) storeCount));
         int shrunkCount = Math.max(minCount, (int) Math.ceil(neededCount));
         sparseNanos = shrunkCount < count ? sparseNanos + pollIntervalNanos : 0;
-        if (sparseNanos < shrinkDelayNanos) {
+        if (sparseNanos < (steady ? MAX_SHRINK_DELAY_NANOS : shrinkDelayNanos)) {
             return count;
         }
         sparseNanos = 0;
@@ -169,11 +175,14 @@ final class ContainerDemand {
                 .count();
     }
 
-    /** The median leaves a single slow store to its weight. A throttled container is late, however quickly it commits. */
+    /**
+     * The median leaves a single slow store to its weight. It is the lower one, since after a doubling, half of the stores are late
+     * until they have compiled their code. A throttled container is late, however quickly it commits.
+     */
     private static long findMedianDelayNanos(List<ContainerLoad> active) {
         return active.stream()
                 .mapToLong(container -> Math.max(container.delayNanos, container.throttled ? 2 * MAX_DELAY_NANOS : 0))
                 .sorted()
-                .toArray()[active.size() / 2];
+                .toArray()[(active.size() - 1) / 2];
     }
 }

@@ -11,6 +11,9 @@ import java.util.function.ToDoubleFunction;
 
 /** The load and the capacity of one container, as measured and as planned. Loads are in cost bytes per second. Not thread-safe. */
 final class ContainerLoad {
+    /** Load leaves a store of at most this weight at once, also while the load is steady. */
+    static final double MAX_SLOW_WEIGHT = 0.35;
+
     /** The load that each segment counts for even when idle, so that idle segments are spread as well. */
     private static final double SEGMENT_BASE_LOAD = 1000;
 
@@ -42,6 +45,9 @@ final class ContainerLoad {
     double averageCpuPercent;
     double averageAcceptedLoad;
     private double measuredLoad;
+
+    /** The load at the last {@link #resetLoadChange}, plus what the policy has moved here since. */
+    double referenceLoad;
 
     /** The changes of this round, which the metadata may not have yet. */
     private double plannedLoad;
@@ -77,9 +83,29 @@ final class ContainerLoad {
         double weight = SegmentHistory.computeWeight(report.intervalNanos(), EFFICIENCY_AVERAGING_NANOS);
         averageCpuPercent += (cpuPercent - averageCpuPercent) * weight;
         averageAcceptedLoad += (acceptedLoad - averageAcceptedLoad) * weight;
-        loadedSegments.removeIf(segment -> Math.max(segment.recentLoad, segment.sustainedLoad) < MIN_SEGMENT_LOAD);
+        loadedSegments.removeIf(segment -> segment.clearIfBelow(MIN_SEGMENT_LOAD));
         measuredLoad = 0;
         loadedSegments.forEach(segment -> measuredLoad += segment.recentLoad);
+    }
+
+    /** Returns by how much the load has risen or fallen since {@link #resetLoadChange}, apart from the policy's own plans. */
+    double computeLoadChange() {
+        return Math.abs(loadedSegments.stream()
+                        .mapToDouble(segment -> segment.smoothedLoad)
+                        .sum()
+                - referenceLoad);
+    }
+
+    void resetLoadChange() {
+        referenceLoad = 0;
+        for (SegmentHistory segment : loadedSegments) {
+            segment.referenceLoad = segment.smoothedLoad;
+            referenceLoad += segment.smoothedLoad;
+        }
+    }
+
+    boolean isOnSlowStore() {
+        return storeWeight <= MAX_SLOW_WEIGHT;
     }
 
     Collection<SegmentHistory> getLoadedSegments() {

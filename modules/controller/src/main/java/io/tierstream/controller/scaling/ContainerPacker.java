@@ -23,20 +23,32 @@ final class ContainerPacker {
     private static final Comparator<Store> BY_FILL =
             Comparator.comparingInt(Store::countActive).thenComparingDouble(store -> -store.weight());
 
+    /** Up to this growth of the active containers or their stores, the others gain too little from a prompt move. */
+    private static final double MAX_SMALL_GROWTH_RATIO = 1.2;
+
     private final ContainerDemand demand;
+
+    /** The containers that a round has activated. */
+    enum Activation {
+        NONE,
+        FEW,
+        /** The active containers or their stores have grown by more than {@link #MAX_SMALL_GROWTH_RATIO}. */
+        MANY
+    }
 
     ContainerPacker(long pollIntervalNanos) {
         this.demand = new ContainerDemand(pollIntervalNanos);
     }
 
-    /** Adapts the active containers of {@code stores}, which is not empty, and returns whether it has activated one. */
-    boolean runRound(List<Store> stores) {
+    /** Adapts the active containers of {@code stores}, which is not empty. Under a {@code steady} load, only a weight of 0 replaces a store. */
+    Activation runRound(List<Store> stores, boolean steady) {
         for (Store store : stores) {
             store.readyContainers().forEach(ContainerPacker::updateUse);
         }
         List<ContainerLoad> active = listActive(stores);
         updateEfficiencies(active);
-        int count = demand.computeCount(stores, active);
+        int count = demand.computeCount(stores, active, steady);
+        long activeStoreCount = countActiveStores(stores);
         for (Store store : stores) {
             if (store.weight() == 0) {
                 store.containers().forEach(container -> container.use = Use.DRAINING);
@@ -44,8 +56,9 @@ final class ContainerPacker {
         }
         int activeCount = listActive(stores).size();
         // Only a store without load replaces one of weight 0. A second container would double a loaded store's share.
-        int usableStoreCount =
-                (int) stores.stream().filter(store -> store.weight() > 0).count();
+        int usableStoreCount = (int) stores.stream()
+                .filter(store -> store.countActive() > 0 || store.canActivate())
+                .count();
         count = Math.max(count - (active.size() - activeCount), Math.min(count, usableStoreCount));
         for (; activeCount > count; activeCount--) {
             drainContainer(findFullestStore(stores));
@@ -56,7 +69,7 @@ final class ContainerPacker {
             Store source = findFullestStore(stores);
             if (activeCount < count) {
                 activeCount++;
-            } else if (isWorthExchange(source, target)) {
+            } else if (isWorthExchange(source, target, steady)) {
                 drainContainer(source);
             } else {
                 break;
@@ -64,7 +77,13 @@ final class ContainerPacker {
             activateContainer(target);
             activated = true;
         }
-        return activated;
+        boolean many = activeCount > active.size() * MAX_SMALL_GROWTH_RATIO
+                || countActiveStores(stores) > activeStoreCount * MAX_SMALL_GROWTH_RATIO;
+        return !activated ? Activation.NONE : many ? Activation.MANY : Activation.FEW;
+    }
+
+    private static long countActiveStores(List<Store> stores) {
+        return stores.stream().filter(store -> store.countActive() > 0).count();
     }
 
     /** Load also arrives without a decision: in new streams, in idle segments, and under an earlier leader. */
@@ -119,9 +138,9 @@ final class ContainerPacker {
         return Collections.max(stores.reversed(), BY_FILL.thenComparing(store -> store.getLoad() < maxLoad / 2));
     }
 
-    private static boolean isWorthExchange(Store source, Store target) {
+    private static boolean isWorthExchange(Store source, Store target, boolean steady) {
         int difference = source.countActive() - target.countActive();
-        return difference > 1 || (difference == 1 && target.weight() > source.weight() * MIN_EXCHANGE_GAIN);
+        return difference > 1 || (difference == 1 && !steady && target.weight() > source.weight() * MIN_EXCHANGE_GAIN);
     }
 
     private static void activateContainer(Store store) {

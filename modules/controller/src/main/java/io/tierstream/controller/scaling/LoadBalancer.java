@@ -1,6 +1,7 @@
 package io.tierstream.controller.scaling;
 
 import io.tierstream.controller.scaling.ContainerLoad.Use;
+import io.tierstream.controller.scaling.ContainerPacker.Activation;
 import io.tierstream.controller.state.Command.NewSegment;
 import io.tierstream.controller.state.Command.StartEpoch;
 import io.tierstream.controller.state.Segment;
@@ -9,15 +10,18 @@ import io.tierstream.controller.state.StreamState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Evens out the utilization of the active containers and empties the draining ones, by replacing segments with successors of
- * the same range. It moves runs of neighbouring segments, and never more than evens two containers out. Not thread-safe.
+ * the same range. It moves runs of neighbouring segments, and never more than evens two containers out. Under a steady load, only
+ * an imbalance that lasts earns moves, one at a time. Not thread-safe.
  */
 final class LoadBalancer {
     /** A smaller difference of utilization, in cost bytes per second, is not worth a pause of any key. */
@@ -39,34 +43,55 @@ final class LoadBalancer {
     /** A segment with less than this share of the imbalance between two containers is not worth moving. */
     private static final double MIN_MOVE_FRACTION = 0.002;
 
+    /** The part of the loaded segments that a minute of imbalance may move under a steady load. */
+    private static final double STEADY_MOVE_FRACTION_PER_MINUTE = 0.005;
+
+    /** The time for filling the containers of an {@link Activation#MANY}, in which that limit does not apply. */
+    private static final long GROWTH_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final StreamCatalog catalog;
+    private final long pollIntervalNanos;
     private int imbalancedRoundCount;
+    private long remainingGrowthNanos;
+
+    /** The moves that the present imbalance has earned under a steady load. */
+    private double moveCredit;
 
     private record Candidate(Segment segment, double load) {}
 
     /** Segments of one container and stream, with no segment of another container between them, in the order to move. */
     private record Run(List<Candidate> candidates, long newestSegmentIdOfStream, boolean touchesTarget) {}
 
-    LoadBalancer(StreamCatalog catalog) {
+    LoadBalancer(StreamCatalog catalog, long pollIntervalNanos) {
         this.catalog = catalog;
+        this.pollIntervalNanos = pollIntervalNanos;
     }
 
-    /** Makes the next rounds act on an imbalance at once, because a container has been activated for it. */
-    void skipObservation() {
-        imbalancedRoundCount = REQUIRED_ROUNDS;
+    /** Called once per poll interval. An imbalance for which a container has been activated needs no observation. */
+    void onContainersPacked(Activation activation) {
+        imbalancedRoundCount = activation == Activation.NONE ? imbalancedRoundCount : REQUIRED_ROUNDS;
+        remainingGrowthNanos = activation == Activation.MANY ? GROWTH_NANOS : remainingGrowthNanos - pollIntervalNanos;
     }
 
     /**
      * Runs one round.
      *
      * @param containers the ready containers
-     * @param targets those that may receive load; not empty
+     * @param candidates those that may receive load; not empty
      * @param replacedIds the segments that this round already replaces, to which the moved ones are added
+     * @param steady the verdict of the {@link LoadChangeDetector}
      */
-    List<StartEpoch> planMoves(List<ContainerLoad> containers, List<ContainerLoad> targets, Set<Long> replacedIds) {
-        var round = new Round(targets, replacedIds);
+    Map<EpochCause, List<StartEpoch>> planMoves(
+            List<ContainerLoad> containers, List<ContainerLoad> candidates, Set<Long> replacedIds, boolean steady) {
+        EpochCause cause =
+                !steady ? EpochCause.LOAD_CHANGE : remainingGrowthNanos > 0 ? EpochCause.GROWTH : EpochCause.IMBALANCE;
+        // Moves off a slow store have no rate limit, so noise would move what it receives back and forth.
+        List<ContainerLoad> targets = steady && !candidates.stream().allMatch(ContainerLoad::isOnSlowStore)
+                ? candidates.stream().filter(target -> !target.isOnSlowStore()).toList()
+                : candidates;
+        var round = new Round(targets, replacedIds, cause);
         for (ContainerLoad container : containers) {
-            if (container.use == Use.DRAINING && !targets.contains(container)) {
+            if (container.use == Use.DRAINING && !candidates.contains(container)) {
                 round.emptyContainer(container);
             }
         }
@@ -78,6 +103,10 @@ final class LoadBalancer {
         ContainerLoad fullest = Collections.max(sources, Placement.BY_UTILIZATION);
         boolean imbalanced = isImbalanced(fullest, Collections.min(targets, Placement.BY_UTILIZATION), 1);
         imbalancedRoundCount = imbalanced ? imbalancedRoundCount + 1 : 0;
+        double earnedCredit = ContainerLoad.computeSum(
+                        sources, source -> source.getLoadedSegments().size())
+                * (STEADY_MOVE_FRACTION_PER_MINUTE * pollIntervalNanos / TimeUnit.MINUTES.toNanos(1));
+        moveCredit = imbalanced ? Math.min(moveCredit, 1) + earnedCredit : 0;
         boolean urgent = fullest.cpuPercent >= ContainerDemand.MAX_CPU_PERCENT || fullest.storeWeight < 1;
         if (imbalancedRoundCount >= (urgent ? URGENT_ROUNDS : REQUIRED_ROUNDS)) {
             round.balanceContainers(sources);
@@ -94,12 +123,15 @@ final class LoadBalancer {
     private final class Round {
         final List<ContainerLoad> targets;
         final Set<Long> replacedIds;
-        final List<StartEpoch> moves = new ArrayList<>();
+        final EpochCause balancingCause;
+        final Map<EpochCause, List<StartEpoch>> moves = new EnumMap<>(EpochCause.class);
         final Map<ContainerLoad, Integer> moveCountsBySource = new HashMap<>();
+        int moveCount;
 
-        Round(List<ContainerLoad> targets, Set<Long> replacedIds) {
+        Round(List<ContainerLoad> targets, Set<Long> replacedIds, EpochCause balancingCause) {
             this.targets = targets;
             this.replacedIds = replacedIds;
+            this.balancingCause = balancingCause;
         }
 
         /** An idle segment causes no requests, and so stays where it is. */
@@ -122,15 +154,17 @@ final class LoadBalancer {
 
         void balanceContainers(List<ContainerLoad> sources) {
             double meanUtilization = Placement.computeMeanUtilization(sources, 0);
-            while (!sources.isEmpty() && moves.size() < MAX_MOVES_PER_ROUND) {
+            while (!sources.isEmpty() && moveCount < MAX_MOVES_PER_ROUND) {
                 ContainerLoad source = Collections.max(sources, Placement.BY_UTILIZATION);
                 ContainerLoad target = Collections.min(targets, Placement.BY_UTILIZATION);
                 if (!isImbalanced(source, target, 0.25)) {
                     return;
                 }
-                int moveCount = moves.size();
-                transferLoad(source, target, meanUtilization);
-                if (moves.size() == moveCount) {
+                int previousCount = moveCount;
+                if (hasCredit(source)) {
+                    transferLoad(source, target, meanUtilization);
+                }
+                if (moveCount == previousCount) {
                     sources.remove(source);
                 }
             }
@@ -158,16 +192,33 @@ final class LoadBalancer {
         }
 
         private boolean tryMove(Candidate candidate, ContainerLoad source, ContainerLoad target, int maxCount) {
-            if (moves.size() >= MAX_MOVES_PER_ROUND || moveCountsBySource.merge(source, 1, Integer::sum) > maxCount) {
+            if (moveCount >= MAX_MOVES_PER_ROUND
+                    || !hasCredit(source)
+                    || moveCountsBySource.merge(source, 1, Integer::sum) > maxCount) {
                 return false;
             }
+            EpochCause cause = getCause(source);
+            moveCredit -= cause == EpochCause.IMBALANCE ? 1 : 0;
+            moveCount++;
             source.planRemoval(candidate.load);
             target.planAddition(candidate.load);
             replacedIds.add(candidate.segment.getId());
-            moves.add(ScalingPolicy.createEpoch(
-                    List.of(candidate.segment),
-                    List.of(new NewSegment(candidate.segment.getStart(), target.containerId))));
+            moves.computeIfAbsent(cause, _ -> new ArrayList<>())
+                    .add(ScalingPolicy.createEpoch(
+                            List.of(candidate.segment),
+                            List.of(new NewSegment(candidate.segment.getStart(), target.containerId))));
             return true;
+        }
+
+        private boolean hasCredit(ContainerLoad source) {
+            return getCause(source) != EpochCause.IMBALANCE || moveCredit >= 1;
+        }
+
+        private EpochCause getCause(ContainerLoad source) {
+            if (source.isOnSlowStore()) {
+                return EpochCause.SLOW_STORE;
+            }
+            return source.use == Use.DRAINING ? EpochCause.PACKING : balancingCause;
         }
 
         /**

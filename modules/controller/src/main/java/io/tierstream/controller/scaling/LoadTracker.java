@@ -103,17 +103,25 @@ final class LoadTracker {
     /** Passes the load and the history of the parents of a committed operation to its successors. */
     void onSegmentsReplaced(Operation operation, long nowNanos) {
         List<SegmentHistory> parents = new ArrayList<>();
+        double referenceLoad = 0;
         for (SegmentInfo parent : operation.parents()) {
             SegmentHistory history = histories.remove(parent.segmentId());
             if (history != null) {
                 parents.add(history);
-                placement.getContainer(parent.containerId()).removeSegment(history);
+                ContainerLoad container = placement.getContainer(parent.containerId());
+                container.removeSegment(history);
+                if (history.replacementPlanned) {
+                    container.referenceLoad -= history.referenceLoad;
+                    referenceLoad += history.referenceLoad;
+                }
             }
         }
         double recentLoad =
                 parents.stream().mapToDouble(parent -> parent.recentLoad).sum();
         double sustainedLoad =
                 parents.stream().mapToDouble(parent -> parent.sustainedLoad).sum();
+        double smoothedLoad =
+                parents.stream().mapToDouble(parent -> parent.smoothedLoad).sum();
         boolean oneParent = operation.parents().size() == 1 && parents.size() == 1;
         List<Bytes> sample = oneParent ? parents.getFirst().splitSample : List.of();
         int endIndex = 0;
@@ -128,6 +136,8 @@ final class LoadTracker {
             var history = new SegmentHistory(successor.segmentId(), nowNanos);
             history.recentLoad = share * recentLoad;
             history.sustainedLoad = share * sustainedLoad;
+            history.smoothedLoad = share * smoothedLoad;
+            history.referenceLoad = share * referenceLoad;
             if (endIndex > 0) {
                 history.greatestSampledKey = sample.get(endIndex - 1);
                 history.averagedNanos = pollIntervalNanos / 2.0;
@@ -138,8 +148,17 @@ final class LoadTracker {
             }
             histories.put(successor.segmentId(), history);
             if (history.recentLoad > 0) {
-                placement.getContainer(successor.containerId()).addSegment(history);
+                ContainerLoad container = placement.getContainer(successor.containerId());
+                container.addSegment(history);
+                container.referenceLoad += history.referenceLoad;
             }
+        }
+    }
+
+    void recordPlannedReplacement(long segmentId) {
+        SegmentHistory history = histories.get(segmentId);
+        if (history != null) {
+            history.replacementPlanned = true;
         }
     }
 

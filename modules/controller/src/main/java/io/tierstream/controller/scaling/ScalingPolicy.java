@@ -18,6 +18,7 @@ import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.StreamConfig;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,10 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides on splits, merges and moves from load reports, for one leadership. It only reads the metadata, and returns
@@ -36,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScalingPolicy {
     static final double PREFERRED_FRACTION = 0.5;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ScalingPolicy.class);
 
     private static final double MERGED_FRACTION = 0.6;
 
@@ -53,6 +59,7 @@ public final class ScalingPolicy {
     private final StreamCatalog catalog;
     private final Placement placement;
     private final LoadTracker loads;
+    private final LoadChangeDetector changes;
     private final ContainerPacker packer;
     private final LoadBalancer balancer;
     private final SplitRefusalMonitor refusals;
@@ -80,8 +87,9 @@ public final class ScalingPolicy {
         this.catalog = catalog;
         this.placement = placement;
         this.loads = new LoadTracker(catalog, placement, pollIntervalNanos, nowNanos);
+        this.changes = new LoadChangeDetector(pollIntervalNanos);
         this.packer = new ContainerPacker(pollIntervalNanos);
-        this.balancer = new LoadBalancer(catalog);
+        this.balancer = new LoadBalancer(catalog, pollIntervalNanos);
         this.mergeDelayNanos = config.mergeDelay().toNanos();
         for (StreamState stream : catalog.getStreamsAfter("")) {
             stream.getSegments().forEach(segment -> scheduleMergeCheck(segment, nowNanos));
@@ -112,23 +120,14 @@ public final class ScalingPolicy {
     List<StartEpoch> planRound(long nowNanos) {
         placement.startRound();
         replacedIds.clear();
-        List<StartEpoch> epochs = new ArrayList<>();
         if (placement.getStores().isEmpty()) {
-            return epochs;
+            return List.of();
         }
-        if (packer.runRound(placement.getStores())) {
-            balancer.skipObservation();
-        }
+        changes.runRound(placement.getStores());
+        balancer.onContainersPacked(packer.runRound(placement.getStores(), changes.isSteady()));
         List<ContainerLoad> targets = placement.listTargetContainers();
-        for (List<Overload> overloads : overloadsByContainer.values()) {
-            for (Overload overload : overloads) {
-                StartEpoch split = planSplit(overload, targets, nowNanos);
-                if (split != null) {
-                    epochs.add(split);
-                }
-            }
-        }
-        overloadsByContainer.clear();
+        Map<EpochCause, List<StartEpoch>> epochs = new EnumMap<>(EpochCause.class);
+        epochs.put(EpochCause.SPLIT, planSplits(targets, nowNanos));
         List<ContainerLoad> reportingTargets = targets.stream()
                 .filter(container -> loads.hasRecentReport(container.containerId, nowNanos))
                 .toList();
@@ -136,10 +135,34 @@ public final class ScalingPolicy {
             List<ContainerLoad> containers = placement.getStores().stream()
                     .flatMap(store -> store.readyContainers().stream())
                     .toList();
-            epochs.addAll(balancer.planMoves(containers, reportingTargets, replacedIds));
+            epochs.putAll(balancer.planMoves(containers, reportingTargets, replacedIds, changes.isSteady()));
         }
-        epochs.addAll(planMerges(targets, nowNanos));
-        return epochs;
+        epochs.put(EpochCause.MERGE, planMerges(targets, nowNanos));
+        replacedIds.forEach(loads::recordPlannedReplacement);
+        epochs.values().removeIf(List::isEmpty);
+        if (!epochs.isEmpty()) {
+            LOG.info(
+                    "Planned epochs by cause: {}",
+                    epochs.entrySet().stream()
+                            .map(entry ->
+                                    entry.getKey() + "=" + entry.getValue().size())
+                            .collect(Collectors.joining(" ")));
+        }
+        return epochs.values().stream().flatMap(List::stream).toList();
+    }
+
+    private List<StartEpoch> planSplits(List<ContainerLoad> targets, long nowNanos) {
+        List<StartEpoch> splits = new ArrayList<>();
+        for (List<Overload> overloads : overloadsByContainer.values()) {
+            for (Overload overload : overloads) {
+                StartEpoch split = planSplit(overload, targets, nowNanos);
+                if (split != null) {
+                    splits.add(split);
+                }
+            }
+        }
+        overloadsByContainer.clear();
+        return splits;
     }
 
     private @Nullable StartEpoch planSplit(Overload overload, List<ContainerLoad> targets, long nowNanos) {

@@ -11,6 +11,9 @@ final class SegmentHistory {
     /** A burst must hold this much time's worth of the target to cause a split. */
     private static final double SUSTAINED_AVERAGING_NANOS = 1.5e9;
 
+    /** A stall of one second, and the backlog after it, then do not count as a change of the load. */
+    private static final double SMOOTHED_AVERAGING_NANOS = 5e9;
+
     final long segmentId;
 
     /** The moving average by which the segment is placed. */
@@ -18,6 +21,11 @@ final class SegmentHistory {
 
     /** The moving average by which the segment is split or merged. */
     double sustainedLoad;
+
+    /** The moving average by which the {@link LoadChangeDetector} judges, and its value at the last change. */
+    double smoothedLoad;
+
+    double referenceLoad;
 
     /** Reports from before this time include the pause of the segment's activation, so its inherited load counts instead. */
     long measuredFromNanos;
@@ -33,6 +41,9 @@ final class SegmentHistory {
 
     /** Whether the segment was over its target in the previous report. */
     boolean overloaded;
+
+    /** Whether the policy has planned to replace the segment. Otherwise a user's request replaces it. */
+    boolean replacementPlanned;
 
     /** The greatest sampled key of the last attempt to split this segment, or its parent within this range. */
     @Nullable
@@ -53,7 +64,18 @@ final class SegmentHistory {
         recentLoad +=
                 (load - recentLoad) * computeWeight(intervalNanos, Math.min(averagedNanos, RECENT_AVERAGING_NANOS));
         sustainedLoad += (presentLoad - sustainedLoad) * computeWeight(intervalNanos, averagedNanos);
+        smoothedLoad += (load - smoothedLoad) * computeWeight(intervalNanos, SMOOTHED_AVERAGING_NANOS);
         averagedNanos = Math.min(averagedNanos + (double) intervalNanos, SUSTAINED_AVERAGING_NANOS);
+    }
+
+    /** Returns whether the segment has less than {@code minLoad}, and then forgets its older load. */
+    boolean clearIfBelow(double minLoad) {
+        boolean below = Math.max(recentLoad, sustainedLoad) < minLoad;
+        if (below) {
+            smoothedLoad = 0;
+            referenceLoad = 0;
+        }
+        return below;
     }
 
     /** Returns the weight of a sample of {@code intervalNanos} in an exponential moving average. */
