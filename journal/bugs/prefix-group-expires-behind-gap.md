@@ -9,10 +9,8 @@ The same happened to any group that was stopped meanwhile, or commits its last r
 
 **Fix.** Gaps end with a [control record](prefix-topic-ends-librdkafka-consumer.md), which librdkafka commits. An expired offset of a prefix topic continues at the first retained event.
 
-**Rejected.** Refusing the offset only if a record of the prefix has expired. The expired events are deleted, and nothing stores the last append time of a prefix.
-
 **Test.** `RangeSearchTest.prefixTopicContinuesAfterTheEventsOfOtherKeysHaveExpired`.
 
 Groups of kafkajs and of an old Sarama release each received 40 of 40 records across a quiet period, a truncation and a restart.
 
-**Cost.** A consumer of a prefix topic is [not told](prefix-topic-skips-expired-records-silently.md) when unread records have expired, even with `auto.offset.reset=none`. With the default `latest`, it was not told either, and lost retained ones too.
+**Cost.** At first, a consumer was [not told](prefix-topic-skips-expired-records-silently.md) when unread records had expired. That record has the exact rule.

@@ -2,9 +2,11 @@ package io.tierstream.server;
 
 import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.group.FilteredGroupScanner;
+import io.tierstream.client.topic.PrefixTopicScanner;
 import io.tierstream.controller.retention.GroupScanner;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.model.Address;
+import io.tierstream.protocol.model.Topic.ExpiredEnd;
 import io.tierstream.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.List;
@@ -36,6 +38,15 @@ final class NodeGroupScanner implements GroupScanner {
                 .thenComposeAsync(
                         cluster ->
                                 new FilteredGroupScanner(cluster, workers).scanGroups(start, timeMicros, groupListener),
+                        loop);
+    }
+
+    @Override
+    public CompletableFuture<List<ExpiredEnd>> scanPrefixTopics(Layout start, Layout latest, long timeMicros) {
+        return CompletableFuture.supplyAsync(this::getClient, loop)
+                .thenComposeAsync(
+                        cluster ->
+                                new PrefixTopicScanner(cluster, workers, start, latest, timeMicros).findExpiredEnds(),
                         loop);
     }
 

@@ -11,7 +11,6 @@ import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.model.TopicOptions;
 import io.tierstream.simulation.cluster.SimulatedNode;
-import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;
 import java.time.Duration;
 import java.time.Instant;
@@ -47,9 +46,6 @@ class RangeSearchTest {
     }
 
     @Test
-    @ExpectedFailure(
-            bug = "prefix-topic-skips-expired-records-silently",
-            message = "Expecting code to raise a throwable")
     void prefixTopicRefusesAnOffsetWhoseUnreadRecordsHaveExpired() {
         listeners.awaitResult(listeners.admin.updateStream(
                 TOPIC,

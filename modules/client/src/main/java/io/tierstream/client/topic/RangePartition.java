@@ -10,6 +10,7 @@ import io.tierstream.protocol.message.SegmentMessage.GetJournalSegments;
 import io.tierstream.protocol.message.SegmentMessage.JournalSegments;
 import io.tierstream.protocol.message.SegmentMessage.SegmentTail;
 import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
 import io.tierstream.protocol.model.StreamInfo;
@@ -125,7 +126,7 @@ public final class RangePartition {
     /**
      * Returns a position shortly before {@code offset}, or nothing if that is out of range. For an offset that a restore or a change of
      * the partitions has replaced, it returns the first position that its consumer may not have read, which has a greater offset.
-     * So it does for an expired offset of a prefix topic, which only other keys' events may have followed.
+     * So it does for an expired offset of a prefix topic from which on only other keys' events have expired.
      *
      * @param checkStart whether an expired offset must be detected here, which can need the object store. Otherwise its reader fails.
      */
@@ -333,8 +334,11 @@ public final class RangePartition {
     private CompletableFuture<Optional<RankCut>> searchFromStart(
             Layout first, Numbering numbering, long offset, TimeRank high) {
         long fromMicros = Math.max(numbering.fromMicros(), first.expiryTimeMicros());
+        PrefixTopic prefixTopic = getStream().findOwnPrefixTopic();
         return searchAfter(fromMicros, offset, high)
-                .thenCompose(found -> found.isEmpty() && getStream().findOwnPrefixTopic() != null
+                .thenCompose(found -> found.isEmpty()
+                                && prefixTopic != null
+                                && first.stream().getTopic().hasOnlyOtherKeysExpired(prefixTopic, streamIndex, offset)
                         ? findRetainedTime(fromMicros).thenApply(Optional::of)
                         : completedFuture(found));
     }

@@ -3,6 +3,7 @@ package io.tierstream.controller.retention;
 import io.tierstream.controller.state.Command;
 import io.tierstream.controller.state.Proposer;
 import io.tierstream.controller.state.StreamState;
+import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.RetentionMessage.FoundLineageMark;
@@ -11,6 +12,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.LineageMark;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.rpc.ContainerClient;
 import io.tierstream.protocol.rpc.LineageMarkSearch;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -34,6 +36,7 @@ import java.util.function.Predicate;
  * that a client has received stays usable for that long. A new leader starts the period again.
  */
 public final class StartAdvancer {
+    private static final int EXPIRED_ENDS_FEATURE_LEVEL = 5;
     private static final long MARK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** For the check of a mark before a requested truncation, which does not wait for the object store. */
@@ -68,7 +71,7 @@ public final class StartAdvancer {
     private record Attempt(CompletableFuture<Message> result, AtomicReference<String> groupName) {
         String describeWait(StreamState stream) {
             String name = groupName.get();
-            return "the expiry in stream='%s' first reads the unprocessed events of its filtered groups, which needs their containers and the object store%s"
+            return "the expiry in stream='%s' first reads the unprocessed events of its filtered groups and the last records of its prefix topics, which needs their containers and the object store%s"
                     .formatted(
                             stream.getInfo().name(),
                             name == null
@@ -178,28 +181,56 @@ public final class StartAdvancer {
             return running;
         }
         var _ = result.thenRun(() -> runningExpiries.remove(key));
-        CompletableFuture<Optional<LineageMark>> preparation =
-                timeMicros <= stream.getStart().timeMicros()
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : scanner.scanGroups(stream.getLayout(true), timeMicros, attempt.groupName::set)
-                                .thenCombine(findMark(stream, timeMicros, checkTimeoutNanos), (_, mark) -> mark);
+        CompletableFuture<Command.AdvanceStart> preparation = timeMicros
+                        <= stream.getStart().timeMicros()
+                ? CompletableFuture.completedFuture(new Command.AdvanceStart(key.streamId, timeMicros, null, null))
+                : scanner.scanGroups(stream.getLayout(true), timeMicros, attempt.groupName::set)
+                        .thenCombine(findMark(stream, timeMicros, checkTimeoutNanos), (_, mark) -> mark)
+                        .thenComposeAsync(
+                                mark -> {
+                                    attempt.groupName.set(null);
+                                    return scanPrefixTopics(stream, timeMicros)
+                                            .thenApply(ends -> new Command.AdvanceStart(
+                                                    key.streamId, timeMicros, mark.orElse(null), null, ends));
+                                },
+                                loop);
         var _ = preparation.whenCompleteAsync(
-                (mark, error) -> {
+                (command, error) -> {
                     if (closed || error != null) {
                         result.complete(new Failure(
                                 ErrorCode.UNAVAILABLE,
-                                "the filtered groups of stream='%s' were not scanned: %s"
+                                "the filtered groups and prefix topics of stream='%s' were not scanned: %s"
                                         .formatted(
                                                 stream.getInfo().name(),
                                                 error == null ? "the leader has changed" : error.getMessage())));
                     } else {
-                        proposer.submitCommand(
-                                new Command.AdvanceStart(key.streamId, timeMicros, mark.orElse(null), null),
-                                result::complete);
+                        proposer.submitCommand(command, result::complete);
                     }
                 },
                 loop);
         return attempt;
+    }
+
+    /** The scan is repeated if the stream has got another prefix topic or other partitions meanwhile. */
+    private CompletableFuture<List<Topic.ExpiredEnd>> scanPrefixTopics(StreamState stream, long timeMicros) {
+        Topic topic = stream.getInfo().getTopic();
+        if (closed || topic.prefixTopics().isEmpty() || proposer.getFeatureLevel() < EXPIRED_ENDS_FEATURE_LEVEL) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        Layout latest = stream.getLayout(false);
+        if (latest.segments().isEmpty()) { // The stream has been deleted, so the command is refused.
+            return CompletableFuture.completedFuture(List.of());
+        }
+        return scanner.scanPrefixTopics(stream.getLayout(true), latest, timeMicros)
+                .thenComposeAsync(
+                        ends -> {
+                            Topic current = stream.getInfo().getTopic();
+                            return current.prefixTopics().equals(topic.prefixTopics())
+                                            && current.numberings().equals(topic.numberings())
+                                    ? CompletableFuture.completedFuture(ends)
+                                    : scanPrefixTopics(stream, timeMicros);
+                        },
+                        loop);
     }
 
     /** Finds the latest mark at or before {@code timeMicros}. Without one, new readers only pass more segments without events. */

@@ -148,7 +148,14 @@ public sealed interface Command {
             long streamId,
             long timeMicros,
             @Nullable LineageMark mark,
-            @Nullable Long configVersion) implements Command {}
+            @Nullable Long configVersion,
+            @Since(5) List<Topic.ExpiredEnd> expiredEnds)
+            implements Command {
+        /** For a stream whose prefix topics lose no record. */
+        public AdvanceStart(long streamId, long timeMicros, @Nullable LineageMark mark, @Nullable Long configVersion) {
+            this(streamId, timeMicros, mark, configVersion, List.of());
+        }
+    }
 
     /**
      * Makes new readers begin at {@code timeMicros}, which has passed as in {@link AdvanceStart}. Earlier events stay readable.

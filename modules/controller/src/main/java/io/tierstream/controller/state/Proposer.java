@@ -50,6 +50,10 @@ public final class Proposer {
         this.log = log;
     }
 
+    public int getFeatureLevel() {
+        return featureLevel.getAsInt();
+    }
+
     /**
      * Queues {@code command}. {@code callback} runs once, never inside this call: with the result after the command is
      * applied, or with a failure. After {@code NOT_LEADER}, the outcome is unknown.

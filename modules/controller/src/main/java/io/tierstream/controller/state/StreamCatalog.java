@@ -485,6 +485,11 @@ public final class StreamCatalog {
         LineageMark previous = stream.getStart();
 
         if (command.timeMicros() > previous.timeMicros()) {
+            if (!command.expiredEnds()
+                    .isEmpty()) { // With the settings, they reach the manifests, and so survive a restore.
+                stream.setInfo(stream.getInfo().withExpiredEnds(command.expiredEnds()));
+                startConfigDelivery(stream);
+            }
             stream.setStart(new LineageMark(
                     command.timeMicros(), previous.selectLater(command.mark()).segments()));
             checkpointBytes += stream.updateCheckpointBytes();

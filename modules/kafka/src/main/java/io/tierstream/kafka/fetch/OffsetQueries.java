@@ -1,5 +1,6 @@
 package io.tierstream.kafka.fetch;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.tierstream.client.cluster.Futures;
 import io.tierstream.client.cluster.StreamStarts;
 import io.tierstream.kafka.context.ClientKind;
@@ -104,11 +105,28 @@ public final class OffsetQueries {
         }
     }
 
-    /** Returns {@code offset} or, if that is greater and can be found now, the partition's earliest offset. */
+    /** Returns the partition's earliest offset if that is greater than {@code offset}, can be found now and skips no known record. */
     public CompletableFuture<Long> raiseToStart(Layout layout, int partition, long offset) {
-        return openLog(layout, partition)
-                .findStartOffset()
-                .handle((startOffset, error) -> error == null ? Math.max(offset, startOffset) : offset);
+        PartitionLog log = openLog(layout, partition);
+        return log.findStartOffset()
+                .thenCompose(startOffset -> startOffset <= offset
+                        ? CompletableFuture.completedFuture(offset)
+                        : hasRecord(log, offset, startOffset)
+                                .handle((found, error) -> error == null && found ? offset : startOffset))
+                .exceptionally(_ -> offset);
+    }
+
+    /** Expired and deleted records count. */
+    private CompletableFuture<Boolean> hasRecord(PartitionLog log, long startOffset, long endOffset) {
+        var found = new AtomicBoolean();
+        return log.locateOffset(startOffset, true)
+                .thenCompose(location -> location.isEmpty()
+                        ? CompletableFuture.completedFuture(true)
+                        : RecordScan.scanRecords(context, searches, log, startOffset, endOffset, (_, _) -> {
+                                    found.set(true);
+                                    return false;
+                                })
+                                .thenApply(_ -> found.get()));
     }
 
     /** See {@link PartitionLog#translateOffset}. */

@@ -10,8 +10,18 @@ import java.util.function.BiFunction;
 interface PartitionLog {
     record Match(long offset, long timestamp) {}
 
-    /** An offset that is in range. {@code endOffset} is a lower bound on the partition's end. */
-    record Location(long endOffset, BiFunction<SegmentFeed, PartitionListener, Reader> readerFactory) {}
+    /**
+     * An offset that is in range.
+     *
+     * @param endOffset a lower bound on the partition's end
+     * @param minRecordOffset the offset is out of range after all if the reader passes a record before this one
+     */
+    record Location(
+            long endOffset, long minRecordOffset, BiFunction<SegmentFeed, PartitionListener, Reader> readerFactory) {
+        Location(long endOffset, BiFunction<SegmentFeed, PartitionListener, Reader> readerFactory) {
+            this(endOffset, 0, readerFactory);
+        }
+    }
 
     /** Passes the events from a {@link Location} on to a listener. */
     interface Reader {

@@ -205,12 +205,8 @@ final class PartitionReader {
                     if (isStartingAtZero(found.layout())) {
                         cursor.startOffset = 0;
                     }
-                    cursor.reader = found.location()
-                            .readerFactory()
-                            .apply(
-                                    feed,
-                                    new CursorFiller(
-                                            partition, cursor, found.layout().expiryTimeMicros()));
+                    cursor.reader =
+                            found.location().readerFactory().apply(feed, new CursorFiller(partition, cursor, found));
                 });
     }
 
@@ -229,12 +225,14 @@ final class PartitionReader {
         /** As of the time when the position was located. Containers can learn it later. */
         private final long expiryMicros;
 
+        private final long minRecordOffset;
         private boolean expired;
 
-        CursorFiller(TopicPartition partition, PartitionCursor cursor, long expiryMicros) {
+        CursorFiller(TopicPartition partition, PartitionCursor cursor, OffsetQueries.FoundOffset found) {
             this.partition = partition;
             this.cursor = cursor;
-            this.expiryMicros = expiryMicros;
+            this.expiryMicros = found.layout().expiryTimeMicros();
+            this.minRecordOffset = found.location().minRecordOffset();
         }
 
         @Override
@@ -244,7 +242,7 @@ final class PartitionReader {
 
         @Override
         public void onEvent(long offset, Event event) {
-            expired |= event.appendTimeMicros() < expiryMicros;
+            expired |= event.appendTimeMicros() < expiryMicros || offset < minRecordOffset;
             if (!expired) {
                 cursor.addEvent(offset, event);
             }
@@ -254,7 +252,7 @@ final class PartitionReader {
         public void onProgress(long nextOffset) {
             cursor.reportMemory();
             if (expired) {
-                failCursor(cursor, Errors.OFFSET_OUT_OF_RANGE.exception("the record has expired"));
+                failCursor(cursor, Errors.OFFSET_OUT_OF_RANGE.exception("the record has expired or been deleted"));
             } else {
                 cursor.skipTo(nextOffset);
                 changeListener.run();

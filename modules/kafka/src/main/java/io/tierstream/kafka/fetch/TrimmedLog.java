@@ -57,21 +57,24 @@ record TrimmedLog(
                         : startSupplier.get().thenApply(startOffset -> Math.max(translated, startOffset)));
     }
 
-    /** An offset that a renumbering has replaced continues at the start, and so does any of a prefix topic, which may have missed no record. */
+    /** An offset that a renumbering has replaced continues at the start. Only a read shows whether a prefix topic has missed a record. */
     @Override
     public CompletableFuture<Optional<Location>> locateOffset(long offset, boolean checkStart) {
         return startSupplier.get().thenCompose(startOffset -> {
             if (offset >= startOffset) {
                 return log.locateOffset(offset, checkStart);
             }
-            return translateOffset(offset)
-                    .thenApply(translated -> stream.findOwnPrefixTopic() != null && offset >= 0
-                            ? Math.max(translated, startOffset)
-                            : translated)
-                    .thenCompose(next -> next == offset
-                            ? completedFuture(Optional.empty())
-                            : log.locateOffset(next, checkStart)
-                                    .thenApply(found -> found.map(location -> skipTo(next, location))));
+            return translateOffset(offset).thenCompose(next -> {
+                if (next != offset) {
+                    return log.locateOffset(next, checkStart)
+                            .thenApply(found -> found.map(location -> skipTo(next, location)));
+                }
+                return stream.findOwnPrefixTopic() == null
+                        ? completedFuture(Optional.empty())
+                        : log.locateOffset(offset, checkStart)
+                                .thenApply(found -> found.map(location ->
+                                        new Location(location.endOffset(), startOffset, location.readerFactory())));
+            });
         });
     }
 

@@ -26,7 +26,7 @@ public record StreamParts(Map<Integer, ManifestStream> partsByContainer) {
     public StreamInfo findLatestInfo() {
         return partsByContainer.values().stream()
                 .map(ManifestStream::stream)
-                .max(Comparator.comparingLong(StreamInfo::configVersion))
+                .max(StreamInfo.VERSION_ORDER)
                 .orElseThrow();
     }
 

@@ -1,6 +1,7 @@
 package io.tierstream.protocol.model;
 
 import io.tierstream.protocol.schema.Since;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -22,6 +23,12 @@ public record StreamInfo(
         long configVersion,
         @Since(3) long nonce,
         @Since(4) @Nullable Topic storedTopic) {
+
+    /** Sorts the states of one stream by age. An expiry keeps the version, on which updates are conditional, and only raises ends. */
+    public static final Comparator<StreamInfo> VERSION_ORDER = Comparator.comparingLong(StreamInfo::configVersion)
+            .thenComparingLong(info -> info.getTopic().expiredEnds().stream()
+                    .mapToLong(Topic.ExpiredEnd::endOffset)
+                    .sum());
 
     /** Describes a stream from before format version 4. */
     public StreamInfo(long streamId, String name, StreamConfig config, long configVersion, long nonce) {
@@ -71,6 +78,11 @@ public record StreamInfo(
     /** Returns the next version of the settings. */
     public StreamInfo withSettings(StreamConfig newConfig, Topic newTopic) {
         return new StreamInfo(streamId, name, newConfig, configVersion + 1, nonce, newTopic);
+    }
+
+    public StreamInfo withExpiredEnds(List<Topic.ExpiredEnd> changes) {
+        return new StreamInfo(
+                streamId, name, config, configVersion, nonce, getTopic().withExpiredEnds(changes));
     }
 
     /** Returns whether {@code otherNonce} can be this stream's. Only a stream that precedes version 3 can have an unknown one. */

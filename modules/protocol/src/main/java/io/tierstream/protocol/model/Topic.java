@@ -1,5 +1,6 @@
 package io.tierstream.protocol.model;
 
+import io.tierstream.protocol.schema.Since;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,13 +19,15 @@ import org.jspecify.annotations.Nullable;
  * @param settings those that only Kafka clients set and read, sorted by name
  * @param prefixTopics in the order of their creation
  * @param deletions sorted by partition, with at most one for each
+ * @param expiredEnds at most one for each prefix topic and each of its {@link #listSharedPartitions}
  */
 public record Topic(
         List<Bytes> boundaries,
         List<Numbering> numberings,
         List<Setting> settings,
         List<PrefixTopic> prefixTopics,
-        List<Deletion> deletions) {
+        List<Deletion> deletions,
+        @Since(value = 5, ignorable = true) List<ExpiredEnd> expiredEnds) {
     public static final int MAX_PARTITION_COUNT = 1024;
 
     /** Every container of the stream stores the boundaries in each checkpoint. */
@@ -58,6 +61,19 @@ public record Topic(
      */
     public record Deletion(int partition, long startOffset, long minAppendTimeMicros) {}
 
+    /** No expired record of the prefix topic at {@code prefixIndex} has {@code endOffset} or a later offset in the stream's {@code partition}. */
+    public record ExpiredEnd(int prefixIndex, int partition, long endOffset) {}
+
+    /** Describes a topic whose prefix topics have no expired records. */
+    public Topic(
+            List<Bytes> boundaries,
+            List<Numbering> numberings,
+            List<Setting> settings,
+            List<PrefixTopic> prefixTopics,
+            List<Deletion> deletions) {
+        this(boundaries, numberings, settings, prefixTopics, deletions, List.of());
+    }
+
     /** Returns the topic of a new stream, whose offsets start at 0. */
     public static Topic create(List<Bytes> boundaries) {
         return new Topic(boundaries, List.of(new Numbering(0, Long.MIN_VALUE)), List.of(), List.of(), List.of());
@@ -83,6 +99,15 @@ public record Topic(
         Bytes end = keys.end();
         int endPartition = end == null ? getPartitionCount() : findPartition(end) + (hasBoundary(end) ? 0 : 1);
         return endPartition - findPartition(keys.start());
+    }
+
+    /** Returns the partitions that have both some of {@code keys} and other keys, which are at most two. */
+    public List<Integer> listSharedPartitions(KeyRange keys) {
+        int firstPartition = findPartition(keys.start());
+        return Stream.of(firstPartition, firstPartition + countPartitions(keys) - 1)
+                .distinct()
+                .filter(partition -> !keys.encloses(getRange(partition)))
+                .toList();
     }
 
     public boolean hasBoundary(Bytes routingBytes) {
@@ -183,7 +208,8 @@ public record Topic(
                         .toList(),
                 settings,
                 prefixTopics,
-                deletions);
+                deletions,
+                expiredEnds);
     }
 
     /**
@@ -208,7 +234,7 @@ public record Topic(
         List<Numbering> kept = new ArrayList<>(numberings);
         kept.removeIf(numbering -> numbering.originOffset < minOriginOffset || getEndMicros(numbering) <= expiryMicros);
         kept.set(0, new Numbering(kept.get(0).originOffset, Long.MIN_VALUE));
-        return new Topic(boundaries, kept, settings, prefixTopics, deletions);
+        return new Topic(boundaries, kept, settings, prefixTopics, deletions, expiredEnds);
     }
 
     public Topic withSettings(List<Setting> changes) {
@@ -222,7 +248,8 @@ public record Topic(
                         .filter(setting -> setting.value != null)
                         .toList(),
                 prefixTopics,
-                deletions);
+                deletions,
+                expiredEnds);
     }
 
     /** Returns the first offset of {@code partition} that has not been deleted, although it may have expired. */
@@ -251,7 +278,33 @@ public record Topic(
                                 Math.max(left.minAppendTimeMicros, right.minAppendTimeMicros))));
         Limits.checkRange(
                 "the count of partitions with deleted records", deletionsByPartition.size(), 0, MAX_PARTITION_COUNT);
-        return new Topic(boundaries, numberings, settings, prefixTopics, List.copyOf(deletionsByPartition.values()));
+        return new Topic(
+                boundaries,
+                numberings,
+                settings,
+                prefixTopics,
+                List.copyOf(deletionsByPartition.values()),
+                expiredEnds);
+    }
+
+    /** Returns whether only events of other keys than those of {@code prefixTopic} have expired in {@code partition} from {@code offset} on. */
+    public boolean hasOnlyOtherKeysExpired(PrefixTopic prefixTopic, int partition, long offset) {
+        int prefixIndex = prefixTopics.indexOf(prefixTopic);
+        return listSharedPartitions(KeyRange.ofPrefix(prefixTopic.keyPrefix())).contains(partition)
+                && expiredEnds.stream()
+                        .noneMatch(end ->
+                                end.prefixIndex == prefixIndex && end.partition == partition && end.endOffset > offset);
+    }
+
+    /** An end never moves back. */
+    public Topic withExpiredEnds(List<ExpiredEnd> changes) {
+        Map<Integer, ExpiredEnd> ends = new TreeMap<>();
+        Stream.concat(expiredEnds.stream(), changes.stream())
+                .forEach(end -> ends.merge(
+                        end.prefixIndex * MAX_PARTITION_COUNT + end.partition,
+                        end,
+                        (left, right) -> left.endOffset >= right.endOffset ? left : right));
+        return new Topic(boundaries, numberings, settings, prefixTopics, deletions, List.copyOf(ends.values()));
     }
 
     public @Nullable PrefixTopic findPrefixTopic(String name) {
@@ -271,7 +324,8 @@ public record Topic(
                     numberings,
                     settings,
                     Stream.concat(prefixTopics.stream(), Stream.of(added)).toList(),
-                    deletions);
+                    deletions,
+                    expiredEnds);
         } else if (!known.equals(added)) {
             throw new TierstreamException(
                     ErrorCode.INVALID_ARGUMENT,

@@ -57,7 +57,7 @@ final class SegmentLifecycle {
 
     private void configureStream(StreamInfo info) {
         StoredStream stream = context.state().findStream(info.streamId());
-        if (stream == null || stream.getInfo().configVersion() < info.configVersion()) {
+        if (stream == null || StreamInfo.VERSION_ORDER.compare(stream.getInfo(), info) < 0) {
             context.writer().appendRecord(new StreamConfigured(info));
         }
     }
