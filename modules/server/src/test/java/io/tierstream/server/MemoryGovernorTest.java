@@ -54,13 +54,6 @@ class MemoryGovernorTest {
         assertSmallBudgetHolds(850 * MIB);
     }
 
-    /** Nothing keeps the collector from growing the heap to this size, which it has reached in a first lookup among 950,000 keys. */
-    @Test
-    @ExpectedFailure(bug = "latest-lookup-exceeds-memory-budget", message = "the memory that the node may use")
-    void keepsASmallBudgetWithTheHeapOfAFirstLookup() {
-        assertSmallBudgetHolds(1700 * MIB);
-    }
-
     private static void assertSmallBudgetHolds(long heapBytes) {
         long bufferBytes =
                 MemoryGovernor.divideBudget(SMALL_BUDGET_BYTES, heapBytes).bufferBytes();

@@ -3,6 +3,7 @@ package io.tierstream.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.tierstream.client.Event;
 import io.tierstream.client.ReaderOptions;
 import io.tierstream.client.latest.LatestReader;
@@ -13,6 +14,7 @@ import io.tierstream.protocol.model.Routing;
 import io.tierstream.protocol.model.StreamConfig;
 import io.tierstream.store.config.CatalogConfig;
 import io.tierstream.store.config.StoreConfig;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -80,6 +82,23 @@ class LatestProgressTest {
 
         assertThatThrownBy(() -> scenario.awaitResult(startLookup(Bytes.ofUtf8("absent"))))
                 .hasMessageMatching(".*keyCount=10[0-6]\\d{4} .*");
+    }
+
+    /** Decoding a slice again for each of its batches allocates about 4,400 bytes for each key. The simulator runs on this thread. */
+    @Test
+    void firstPassDecodesASliceOnceForAllItsBatches() {
+        int keyCount = 110_000;
+        scenario = createScenario(32 << 20);
+        createStream(WITHOUT_SPLITS);
+        appendAndFlush(createKeys(IntStream.range(0, keyCount)));
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long initialBytes = threads.getCurrentThreadAllocatedBytes();
+
+        assertThat(scenario.awaitResult(startLookup(Bytes.ofUtf8("absent")))).isEmpty();
+
+        assertThat((threads.getCurrentThreadAllocatedBytes() - initialBytes) / keyCount)
+                .as("the allocated bytes for each key")
+                .isLessThan(2800);
     }
 
     @Test

@@ -3,11 +3,9 @@ package io.tierstream.store.catalog;
 import io.tierstream.protocol.message.LatestMessage.LatestEvent;
 import io.tierstream.protocol.model.Bytes;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
+import java.util.Iterator;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The latest event of each key that a {@link KeyIndexPass} has read and not committed. One thread uses it at a time. */
 final class KeyBatch {
@@ -17,27 +15,23 @@ final class KeyBatch {
     private final Map<Bytes, LatestEvent> eventsByKey = new HashMap<>();
     private long byteCount;
 
-    /**
-     * Adds the events from {@code firstKey} on, in key order, until a new key finds the batch at {@code maxBytes}.
-     *
-     * @return that key, or null if all events have been added
-     */
-    @Nullable
-    Bytes addEvents(Collection<LatestEvent> events, Bytes firstKey, long maxBytes) {
-        List<LatestEvent> sortedEvents = events.stream()
-                .filter(event -> event.key().compareTo(firstKey) >= 0)
-                .sorted(Comparator.comparing(LatestEvent::key))
-                .toList();
-        for (LatestEvent event : sortedEvents) {
-            if (!eventsByKey.containsKey(event.key())) {
-                if (byteCount >= maxBytes) {
-                    return event.key();
-                }
+    /** Adds {@code events} until the batch has {@code maxBytes}. Returns whether any remain. */
+    boolean addEvents(Iterator<LatestEvent> events, long maxBytes) {
+        while (events.hasNext() && byteCount < maxBytes) {
+            LatestEvent event = events.next();
+            int previousCount = eventsByKey.size();
+            eventsByKey.merge(event.key(), event, LatestEvent::selectLater);
+            if (eventsByKey.size() > previousCount) {
                 byteCount += ENTRY_BYTES + 2L * event.key().getLength();
             }
-            eventsByKey.merge(event.key(), event, LatestEvent::selectLater);
         }
-        return null;
+        return events.hasNext();
+    }
+
+    /** The map's table can be among the collector's old objects, where it would keep the events alive. */
+    void clear() {
+        eventsByKey.clear();
+        byteCount = 0;
     }
 
     Collection<LatestEvent> getEvents() {

@@ -3,7 +3,6 @@ package io.tierstream.store.catalog;
 import io.netty.buffer.ByteBuf;
 import io.tierstream.chunk.KeyReader;
 import io.tierstream.protocol.message.LatestMessage.LatestEvent;
-import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.KeyRange;
 import io.tierstream.protocol.model.Slice;
@@ -52,7 +51,7 @@ final class KeyIndexPass {
     private final int maxBatchCount;
 
     /** Not committed yet. A worker uses it while the loop does not. */
-    private KeyBatch batch = new KeyBatch();
+    private final KeyBatch batch = new KeyBatch();
 
     private final Map<Long, Long> batchOffsets = new TreeMap<>();
     private KeyIndexState state;
@@ -169,7 +168,7 @@ final class KeyIndexPass {
                 return CompletableFuture.completedFuture(false);
             }
             Step step = steps.next();
-            return addKeys(step, Bytes.EMPTY, maxBytes).thenApply(_ -> {
+            return addKeys(step, maxBytes).thenApply(_ -> {
                 batchOffsets.put(step.segment().getId(), step.progressOffset());
                 turnStepCount++;
                 readSliceCount += step.slice() == null ? 0 : 1;
@@ -178,21 +177,23 @@ final class KeyIndexPass {
         });
     }
 
-    /** A slice that overflows the batch is decoded again after the commit, since its decoded keys can exceed any batch. */
-    private CompletableFuture<Void> addKeys(Step step, Bytes firstKey, long maxBytes) {
+    private CompletableFuture<Void> addKeys(Step step, long maxBytes) {
         Slice range = step.range();
         ByteBuf bytes = step.bytes();
         if (range == null || bytes == null) {
             return CompletableFuture.completedFuture(null);
         }
-        checkKeyCount(step.segment());
         long segmentId = step.segment().getId();
         return context.bucket()
-                .runOnWorker(() -> Optional.ofNullable(
-                        batch.addEvents(KeyReader.readLatestEvents(segmentId, range, bytes), firstKey, maxBytes)))
-                .thenCompose(nextKey -> nextKey.isEmpty()
-                        ? CompletableFuture.completedFuture(null)
-                        : commitBatch().thenCompose(_ -> addKeys(step, nextKey.get(), maxBytes)));
+                .runOnWorker(() -> KeyReader.readLatestEvents(segmentId, range, bytes))
+                .thenCompose(events -> Tasks.repeatWhileTrue(() -> {
+                    checkKeyCount(step.segment());
+                    return context.bucket()
+                            .runOnWorker(() -> batch.addEvents(events, maxBytes))
+                            .thenCompose(full -> full
+                                    ? commitBatch().thenApply(_ -> true)
+                                    : CompletableFuture.completedFuture(false));
+                }));
     }
 
     private void checkKeyCount(Segment segment) {
@@ -229,7 +230,7 @@ final class KeyIndexPass {
                 .thenCompose(this::commitChanges)
                 .thenRun(() -> {
                     state = previous.withKeyCount(keyCount.get());
-                    batch = new KeyBatch();
+                    batch.clear();
                     batchOffsets.clear();
                     committedInTurn = true;
                 });
