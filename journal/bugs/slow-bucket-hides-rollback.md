@@ -1,11 +1,17 @@
-# A slow bucket hides a rollback of all directories
+# A slow bucket hid a rollback of all directories
 
-**Found by** a model tester of the recovery fixes, as a lead. It is open, and the last release has it too.
+**Found by** a model tester of the recovery fixes, as a lead. The last release has it too.
 
 **Symptom.** All directories were rolled back, and every request to the bucket took 3 s. A read returned 10 of 30 events, and an append was acknowledged, before status gave `bucket_diverged`.
 
-**Cause.** The timeout of 10 s covers a whole comparison, which is several requests in turn. If it expires on all owners, the cluster serves as in an outage.
+**Cause.** The timeout of 10 s covered a whole comparison, which is several requests in turn. If it expired on all owners, the cluster served as in an outage.
 
-**Not built.** Restarting the timer at each answered request. A comparison that repeats its first request and always fails at a later one would then never time out, so only progress beyond the earlier attempts may count.
+**Fix.** `ContainerFence` restarts the timer at each answered request with which an attempt gets further than all earlier ones.
 
-**Test.** `RollbackEvidenceTest.oldCopiesListNoStreamsIfTheBucketIsSlow` is expected to fail.
+**Rejected.** Restarting it at every answer. A comparison that repeats its first request and always fails at a later one would never time out.
+
+**Tests.** `RollbackEvidenceTest.oldCopiesListNoStreamsIfTheBucketIsSlow` and `restartedClusterServesIfOnlyListingsAreAnswered`.
+
+**Cost.** After a start of all stores on a slow bucket, the cluster serves only after the comparison, instead of after 10 s.
+
+**Limit.** One request that takes over 10 s is still an outage, as the [proof](../stale-controller-log.md#all-directories-are-old) shows for any finite wait.

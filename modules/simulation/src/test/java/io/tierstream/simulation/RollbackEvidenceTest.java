@@ -10,7 +10,6 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
-import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.List;
@@ -103,7 +102,6 @@ class RollbackEvidenceTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "slow-bucket-hides-rollback", message = LIST_DESCRIPTION)
     void oldCopiesListNoStreamsIfTheBucketIsSlow() {
         rollBackAllDirectories();
         cluster.getObjectStore().setListingDelay(_ -> Duration.ofSeconds(8));
@@ -111,6 +109,16 @@ class RollbackEvidenceTest {
         scenario.startCluster(cluster);
 
         assertListIsCurrentOrRefused(scenario.getAdmin().listStreams());
+    }
+
+    @Test
+    void restartedClusterServesIfOnlyListingsAreAnswered() {
+        createEarlierStream();
+        scenario.stopCluster();
+        cluster.getAddresses().forEach(cluster.getObjectStore()::blockReads);
+        scenario.startCluster(cluster);
+
+        assertThat(scenario.listStreams()).containsExactly("earlier");
     }
 
     /** An open reader or writer needs no answer of the controller. */

@@ -33,7 +33,7 @@ final class ContainerFence implements UploadFence {
     private static final int REPORTED_TIMEOUT_COUNT = 3;
 
     private static final long MAX_EXTRA_BUCKET_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
-    /** A check counts as unanswered once its attempts have failed or hung for this long, and until one has a result. */
+    /** A check counts as unanswered once its attempts have made no progress for this long, and until one has a result. */
     private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final long SPREAD_NANOS_PER_WITNESS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -59,6 +59,10 @@ final class ContainerFence implements UploadFence {
     /** Runs from the first attempt after the last result of a check. */
     private @Nullable Timer answerTimer;
 
+    /** The answered requests of the present attempt to compare the log with the bucket, and of the one that got furthest. */
+    private int answerCount;
+
+    private int maxAnswerCount;
     private boolean answerTimedOut;
     private int barrierTimeoutCount;
     private boolean barrierTimedOut;
@@ -80,6 +84,7 @@ final class ContainerFence implements UploadFence {
                 .mapToObj(index ->
                         new BucketFence(context, objectStore, verifier, registry, manifests::findLastKey, index))
                 .toList();
+        context.bucket().setAnswerListener(this::countAnswer);
     }
 
     List<BucketFence> getBuckets() {
@@ -218,8 +223,18 @@ final class ContainerFence implements UploadFence {
         }
     }
 
+    /** A slow bucket is no outage. An attempt that only repeats the requests of an earlier one must not extend the timeout. */
+    private void countAnswer() {
+        if (phase == Phase.UNCHECKED && answerTimer != null && !answerTimedOut && ++answerCount > maxAnswerCount) {
+            maxAnswerCount = answerCount;
+            cancelAnswerTimer();
+            startAnswerTimer();
+        }
+    }
+
     private CompletableFuture<Void> takeOverChain() {
         BucketFence first = buckets.getFirst();
+        answerCount = 0;
         startAnswerTimer();
         return claimer.claimIfPending()
                 .thenCompose(_ -> verifier.verifyManifests())

@@ -35,12 +35,18 @@ public final class BucketClient {
     private final EventLoop loop;
     private final ObjectStore objectStore;
     private final Executor workers;
+    private Runnable answerListener = () -> {};
     private boolean closed;
 
     public BucketClient(EventLoop loop, ObjectStore objectStore, Executor workers) {
         this.loop = loop;
         this.objectStore = objectStore;
         this.workers = workers;
+    }
+
+    /** {@code listener} runs on the loop whenever a request has succeeded or found no object, before its future completes. */
+    public void setAnswerListener(Runnable listener) {
+        answerListener = listener;
     }
 
     /** Reads a range, and decodes it on a worker. A failure of {@code decoder} repeats the request too. */
@@ -157,7 +163,7 @@ public final class BucketClient {
     /** Runs {@code task}, which shares nothing mutable with the loop, on a worker. */
     public <T> CompletableFuture<T> runOnWorker(Supplier<T> task) {
         var result = new CompletableFuture<T>();
-        startAttempt(() -> CompletableFuture.supplyAsync(task, workers), 1, createBackoff(), result);
+        startAttempt(() -> CompletableFuture.supplyAsync(task, workers), 1, createBackoff(), () -> {}, result);
         return result;
     }
 
@@ -187,7 +193,7 @@ public final class BucketClient {
     /** Runs {@code request}, whose future may complete on any thread, with the retries of the other requests. */
     public <T> CompletableFuture<T> sendRequest(Supplier<CompletableFuture<T>> request) {
         var result = new CompletableFuture<T>();
-        startAttempt(request, MAX_ATTEMPTS, createBackoff(), result);
+        startAttempt(request, MAX_ATTEMPTS, createBackoff(), answerListener, result);
         return result;
     }
 
@@ -196,7 +202,11 @@ public final class BucketClient {
     }
 
     private <T> void startAttempt(
-            Supplier<CompletableFuture<T>> request, int attemptCount, Backoff backoff, CompletableFuture<T> result) {
+            Supplier<CompletableFuture<T>> request,
+            int attemptCount,
+            Backoff backoff,
+            Runnable listener,
+            CompletableFuture<T> result) {
         if (closed) {
             return;
         }
@@ -205,12 +215,16 @@ public final class BucketClient {
                     if (closed) {
                         return;
                     }
+                    boolean answered = failure == null || Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND);
+                    if (answered) {
+                        listener.run();
+                    }
                     if (failure == null) {
                         result.complete(value);
-                    } else if (attemptCount == 1 || Completions.hasCode(failure, ErrorCode.OBJECT_NOT_FOUND)) {
+                    } else if (attemptCount == 1 || answered) {
                         result.completeExceptionally(Completions.unwrapFailure(failure));
                     } else {
-                        backoff.scheduleRetry(() -> startAttempt(request, attemptCount - 1, backoff, result));
+                        backoff.scheduleRetry(() -> startAttempt(request, attemptCount - 1, backoff, listener, result));
                     }
                 }));
     }
