@@ -15,7 +15,7 @@ so the second declaration has the greater term. The returning voter is then an o
 | A term from the set of lost voters, or a random one | Unique at best. The first history can still outrank the second, and replace it. |
 
 **Limits.** The order needs a clock that was not set back between the two declarations by more than the time between them. A declaration with a voter of feature level 4 uses the earlier rule, since that voter computes it.
-By reading, a returning voter whose snapshot includes entries that the others have lost keeps them, also after a single declaration. The manual says to declare no voter that could still start.
+A returning voter whose snapshot includes entries that the others have lost [stops](returning-voter-keeps-lost-snapshot.md). The manual says to declare no voter that could still start.
 
 **Cost.** An ignorable component of `VoterState`, on the wire only.
 

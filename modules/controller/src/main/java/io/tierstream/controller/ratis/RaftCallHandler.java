@@ -14,6 +14,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -51,13 +53,15 @@ final class RaftCallHandler {
 
     private final RaftServer server;
     private final VoterRecovery recovery;
+    private final Consumer<Throwable> fatalErrorHandler;
     private final ReentrantLock lock = new ReentrantLock(true);
 
     private interface ServerCall {
         MessageLite execute() throws IOException, InterruptedException;
     }
 
-    RaftCallHandler(RaftServer server, VoterRecovery recovery) {
+    RaftCallHandler(RaftServer server, VoterRecovery recovery, Consumer<Throwable> fatalErrorHandler) {
+        this.fatalErrorHandler = fatalErrorHandler;
         this.server = server;
         this.recovery = recovery;
     }
@@ -254,12 +258,43 @@ final class RaftCallHandler {
         if (minLeaderTerm == Long.MAX_VALUE) {
             throw new IOException(recovery.getAwaitedCondition());
         }
-        return request.getLeaderTerm() >= minLeaderTerm
-                ? appendEntries(limitCommitIndex(request))
-                : AppendEntriesReplyProto.newBuilder()
-                        .setResult(AppendResult.NOT_LEADER)
-                        .setTerm(minLeaderTerm)
-                        .build();
+        if (request.getLeaderTerm() < minLeaderTerm) {
+            return AppendEntriesReplyProto.newBuilder()
+                    .setResult(AppendResult.NOT_LEADER)
+                    .setTerm(minLeaderTerm)
+                    .build();
+        }
+        checkAppliedEntries(request);
+        return appendEntries(limitCommitIndex(request));
+    }
+
+    /**
+     * A declaration of loss can discard committed entries, but Raft replaces none that this voter has applied or has in its snapshot.
+     * The terms of a log ascend, so a current leader's entry up to the applied index with a term from a later declaration proves that.
+     */
+    private void checkAppliedEntries(AppendEntriesRequestProto request) throws IOException {
+        RaftServer.Division division = server.getDivision(RatisConsensus.GROUP_ID);
+        TermIndex applied = division.getStateMachine().getLastAppliedTermIndex();
+        if (applied == null || request.getLeaderTerm() < division.getInfo().getCurrentTerm()) {
+            return;
+        }
+        Optional<TermIndex> conflict = Stream.concat(
+                        request.hasPreviousLog()
+                                ? Stream.of(TermIndex.valueOf(request.getPreviousLog()))
+                                : Stream.empty(),
+                        request.getEntriesList().stream().map(TermIndex::valueOf))
+                .filter(entry -> entry.getIndex() <= applied.getIndex()
+                        && entry.getTerm() / VoterRecovery.SKIPPED_TERM_COUNT
+                                > applied.getTerm() / VoterRecovery.SKIPPED_TERM_COUNT)
+                .findFirst();
+        if (conflict.isPresent()) {
+            var error = new IOException(
+                    ("controller voter %s was declared lost, and has applied entries that the cluster has discarded:"
+                                    + " it has %s, and the leader has %s. Its files are kept; start the node with an empty data directory")
+                            .formatted(server.getId(), applied, conflict.get()));
+            fatalErrorHandler.accept(error);
+            throw error;
+        }
     }
 
     /**

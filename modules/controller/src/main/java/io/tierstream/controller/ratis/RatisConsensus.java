@@ -292,7 +292,7 @@ public final class RatisConsensus implements ConsensusLog.Factory, AutoCloseable
             server = built;
             built.start();
             openDivision = built.getDivision(GROUP_ID);
-            callHandler = new RaftCallHandler(built, recovery);
+            callHandler = new RaftCallHandler(built, recovery, fatalErrorHandler);
         } catch (IOException | RuntimeException exception) {
             throw new IOException(
                     ("cannot open the controller's log in directory=%s: %s. If the other voters are intact, delete that"

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierstream.protocolserver.runtime.ConsensusLog;
-import io.tierstream.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -211,7 +210,6 @@ class RatisConsensusTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "returning-voter-keeps-lost-snapshot", message = "the entries of the returned voter")
     void voterReturnsWithoutTheLostEntriesOfItsSnapshot() throws IOException {
         startCluster("a");
         cluster.stopAllVoters();
@@ -231,10 +229,16 @@ class RatisConsensusTest {
 
         cluster.startVoters(3);
 
-        assertThat(cluster.tryWaitUntil(
-                        () -> cluster.getVoter(3).entries.equals(List.of("a", "b")), Duration.ofSeconds(5)))
-                .as("the entries of the returned voter are those of the others")
-                .isTrue();
+        cluster.waitUntil("voter 3 stops", () -> !cluster.fatalErrors.isEmpty());
+        cluster.getVoter(3)
+                .runOnLoop(log -> assertThat(log.getAwaitedCondition()).isNotEmpty());
+        cluster.stopVoters(3);
+        assertThat(cluster.fatalErrors)
+                .allSatisfy(error -> assertThat(error).hasMessageContainingAll("voter 3", "an empty data directory"));
+        cluster.fatalErrors.clear();
+        FileUtils.deleteFully(cluster.getDirectory(3));
+        cluster.startVoters(3);
+        cluster.awaitEntries(List.of("a", "b"));
     }
 
     private void startWithoutLostVoter(int lostId, int... nodeIds) throws IOException {
