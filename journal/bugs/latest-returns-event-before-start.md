@@ -14,4 +14,4 @@ set, or set and removed, after it cached the layout.
 
 **Tests.** `LatestExpiryTest.omitsAnEventThatALimitHasPassed` and `omitsAnEventThatARemovedLimitHasPassed`.
 **Cost.** The lookups of such events take one more request, and wait without a controller quorum. That was not timed.
-**Not covered.** A [truncation that has not been confirmed](lookup-returns-event-of-pending-truncation.md), because it still scans filtered groups, already applies to new readers, but to a lookup only with its next layout.
+A [truncation that still scans filtered groups](lookup-returns-event-of-pending-truncation.md) needed its own fix.

@@ -1,29 +1,29 @@
 package io.tierstream.kafka;
 
-import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
-import org.apache.kafka.common.message.OffsetFetchRequestData;
-import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
-import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
-import org.apache.kafka.common.message.OffsetCommitRequestData;
-import io.tierstream.protocol.rpc.ChangeGuard;
-import io.tierstream.kafka.group.GroupCoordinator;
-import io.tierstream.kafka.group.CommittedOffsets;
-import io.tierstream.kafka.context.ClientKind;
 import static io.tierstream.kafka.SimulatedListeners.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierstream.client.StreamUpdate;
+import io.tierstream.kafka.context.ClientKind;
+import io.tierstream.kafka.group.CommittedOffsets;
+import io.tierstream.kafka.group.GroupCoordinator;
 import io.tierstream.protocol.model.Bytes;
 import io.tierstream.protocol.model.PrefixTopic;
 import io.tierstream.protocol.model.StreamInfo;
 import io.tierstream.protocol.model.Topic;
 import io.tierstream.protocol.model.TopicOptions;
+import io.tierstream.protocol.rpc.ChangeGuard;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.NavigableMap;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,7 +166,8 @@ class PrefixExpiryTest {
                         .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(offset)))));
         var fetch = new OffsetFetchRequestData()
                 .setGroupId("readers")
-                .setTopics(List.of(new OffsetFetchRequestTopic().setName(PREFIX_TOPIC).setPartitionIndexes(List.of(0))));
+                .setTopics(List.of(
+                        new OffsetFetchRequestTopic().setName(PREFIX_TOPIC).setPartitionIndexes(List.of(0))));
         return listeners
                 .awaitResult(listeners.callListener(0, context -> {
                     var offsets = new CommittedOffsets(context, new GroupCoordinator(context));

@@ -118,7 +118,6 @@ class DelayedExpiryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "lookup-returns-event-of-pending-truncation", message = "the lookup with a cached layout")
     void lookupOmitsAnEventBeforeTheStartTimeWhileTheScanRuns() {
         var layouts = new LayoutCache(scenario.getClient());
         Bytes key = Bytes.ofUtf8("aa");

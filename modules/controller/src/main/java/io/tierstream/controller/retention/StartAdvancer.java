@@ -36,7 +36,9 @@ import java.util.function.Predicate;
  * that a client has received stays usable for that long. A new leader starts the period again.
  */
 public final class StartAdvancer {
-    private static final int EXPIRED_ENDS_FEATURE_LEVEL = 5;
+    /** That of a topic's expired ends, and of a stream's truncation time. */
+    private static final int RETENTION_FIELDS_FEATURE_LEVEL = 5;
+
     private static final long MARK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** For the check of a mark before a requested truncation, which does not wait for the object store. */
@@ -98,7 +100,9 @@ public final class StartAdvancer {
         Timer timer = loop.schedule(SCAN_REPORT_DELAY_NANOS, () -> {
             if (!closed) {
                 proposer.submitCommand(
-                        new Command.RaiseStartTime(stream.getInfo().streamId(), timeMicros, null), _ -> {});
+                        new Command.RaiseStartTime(
+                                stream.getInfo().streamId(), timeMicros, null, supportsRetentionFields()),
+                        _ -> {});
                 addDueExpiry(stream, timeMicros);
             }
             result.complete(new Failure(ErrorCode.UNAVAILABLE, attempt.describeWait(stream)));
@@ -211,10 +215,14 @@ public final class StartAdvancer {
         return attempt;
     }
 
+    private boolean supportsRetentionFields() {
+        return proposer.getFeatureLevel() >= RETENTION_FIELDS_FEATURE_LEVEL;
+    }
+
     /** The scan is repeated if the stream has got another prefix topic or other partitions meanwhile. */
     private CompletableFuture<List<Topic.ExpiredEnd>> scanPrefixTopics(StreamState stream, long timeMicros) {
         Topic topic = stream.getInfo().getTopic();
-        if (closed || topic.prefixTopics().isEmpty() || proposer.getFeatureLevel() < EXPIRED_ENDS_FEATURE_LEVEL) {
+        if (closed || topic.prefixTopics().isEmpty() || !supportsRetentionFields()) {
             return CompletableFuture.completedFuture(List.of());
         }
         Layout latest = stream.getLayout(false);

@@ -161,10 +161,19 @@ public sealed interface Command {
      * Makes new readers begin at {@code timeMicros}, which has passed as in {@link AdvanceStart}. Earlier events stay readable.
      *
      * @param configVersion the settings that called for it, which must still be current; null for the request of a user
+     * @param notifiesContainers whether the containers learn {@code StreamInfo.truncationMicros}. They can bound a limit's time themselves.
      */
     @TypeId(901)
     record RaiseStartTime(
-            long streamId, long timeMicros, @Nullable Long configVersion) implements Command {}
+            long streamId,
+            long timeMicros,
+            @Nullable Long configVersion,
+            @Since(5) boolean notifiesContainers) implements Command {
+        /** Notifies no container. */
+        public RaiseStartTime(long streamId, long timeMicros, @Nullable Long configVersion) {
+            this(streamId, timeMicros, configVersion, false);
+        }
+    }
 
     /** Frees the name of a stream, and starts the operation that removes it from its containers. */
     @TypeId(31)

@@ -468,7 +468,13 @@ public final class StreamCatalog {
     }
 
     void raiseStartTime(Command.RaiseStartTime command) {
-        requireStreamWithConfig(command.streamId(), command.configVersion()).raiseStartTime(command.timeMicros());
+        StreamState stream = requireStreamWithConfig(command.streamId(), command.configVersion());
+        stream.raiseStartTime(command.timeMicros());
+        if (command.notifiesContainers()
+                && command.timeMicros() > stream.getInfo().truncationMicros()) {
+            stream.setInfo(stream.getInfo().withTruncation(command.timeMicros()));
+            startConfigDelivery(stream);
+        }
     }
 
     private StreamState requireStreamWithConfig(long streamId, @Nullable Long configVersion) {

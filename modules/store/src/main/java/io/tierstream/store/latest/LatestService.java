@@ -154,7 +154,7 @@ public final class LatestService {
                 retained,
                 found.page.nextKey(),
                 successors,
-                stream.getStartMicros(),
+                Math.max(stream.getStartMicros(), stream.getInfo().truncationMicros()),
                 found.maxOmittedMicros,
                 limitMicros,
                 minUntieredMicros);
