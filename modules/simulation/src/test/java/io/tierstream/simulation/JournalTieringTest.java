@@ -21,7 +21,6 @@ import io.tierstream.protocolserver.runtime.Disk.FileInfo;
 import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.simulation.cluster.SimulatedNode;
-import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedObjectStore;
 import io.tierstream.testkit.SimulatedProcess;
 import java.nio.charset.StandardCharsets;
@@ -324,7 +323,6 @@ class JournalTieringTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "deleted-stream-stays-after-tier-journals", message = "the chunks of the deleted stream")
     void restartedClusterDeletesTheChunksOfARunWithTheirStream() {
         assertChunksDeletedAfterRestart(true);
     }

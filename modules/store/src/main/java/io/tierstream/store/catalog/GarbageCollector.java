@@ -67,16 +67,12 @@ final class GarbageCollector {
         });
     }
 
-    /** Deletes the old manifests and fence records that only a listing finds. */
-    CompletableFuture<Void> deleteLeftoverObjects() {
-        return fence.getManifests()
-                .listObsoleteKeys()
-                .thenCompose(manifestKeys -> Tasks.mapInParallel(
-                                storedHeads, head -> getChain(head).listOrphanKeys(head.sequence()))
-                        .thenApply(recordKeys -> Stream.concat(
-                                        manifestKeys.stream(),
-                                        recordKeys.stream().flatMap(List::stream))
-                                .toList()))
+    /** Deletes the old {@code manifestKeys} of a listing, and the fence records that only a listing finds. */
+    CompletableFuture<Void> deleteLeftoverObjects(List<String> manifestKeys) {
+        return Tasks.mapInParallel(storedHeads, head -> getChain(head).listOrphanKeys(head.sequence()))
+                .thenApply(recordKeys -> Stream.concat(
+                                manifestKeys.stream(), recordKeys.stream().flatMap(List::stream))
+                        .toList())
                 .thenCompose(keys -> context.awaitCommit()
                         .thenCompose(_ -> fence.checkAllBuckets())
                         .thenCompose(_ -> deleteUnloggedObjects(keys)));

@@ -69,8 +69,12 @@ public record LogSnapshot(
 
     /** Returns the incarnations of offline tierings. They follow the last one of the log. */
     public List<Incarnation> listOfflineIncarnations() {
-        return getIncarnations().stream()
-                .dropWhile(incarnation -> !Objects.equals(incarnation.id(), incarnationId))
+        return listIncarnationsAfter(getIncarnations(), incarnationId);
+    }
+
+    static List<Incarnation> listIncarnationsAfter(List<Incarnation> incarnations, @Nullable Long id) {
+        return incarnations.stream()
+                .dropWhile(incarnation -> !Objects.equals(incarnation.id(), id))
                 .skip(1)
                 .toList();
     }

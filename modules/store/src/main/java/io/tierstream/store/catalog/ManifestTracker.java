@@ -1,6 +1,7 @@
 package io.tierstream.store.catalog;
 
 import io.tierstream.protocol.message.FenceMessage.Witness;
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.store.log.AppendClock;
 import io.tierstream.store.state.StoreRecord.ManifestConfirmed;
 import java.util.List;
@@ -42,9 +43,16 @@ final class ManifestTracker {
         return context.getCatalogState().getConfirmedManifestKey();
     }
 
-    /** Adds the logged manifest, and {@code laterKeys}. */
+    /**
+     * Adds the logged manifest, and those of {@code laterKeys} from before a restore. The others can be of an offline tiering, whose
+     * objects the {@link OrphanCollector} deletes first.
+     */
     void addInheritedKeys(List<String> laterKeys) {
-        keys.addAll(laterKeys);
+        long generation = Generations.getGeneration(context.keys().getOwnerEpoch());
+        laterKeys.stream()
+                .flatMap(key -> ManifestKey.parseKey(key).stream())
+                .filter(key -> key.incarnationId() == null || Generations.getGeneration(key.ownerEpoch()) < generation)
+                .forEach(key -> keys.add(key.objectKey()));
         String loggedKey = findLoggedKey();
         if (loggedKey != null) {
             keys.add(loggedKey);

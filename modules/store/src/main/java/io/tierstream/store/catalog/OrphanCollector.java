@@ -1,9 +1,12 @@
 package io.tierstream.store.catalog;
 
+import io.tierstream.protocol.model.Generations;
 import io.tierstream.store.index.IndexEntry.ObjectEntry;
 import io.tierstream.store.index.IndexKey;
+import io.tierstream.store.index.LostObjects;
 import io.tierstream.store.index.Tasks;
 import io.tierstream.store.state.CatalogState;
+import io.tierstream.store.state.Incarnations.Incarnation;
 import io.tierstream.store.state.StoreRecord.IncarnationsCollected;
 import io.tierstream.store.state.Window;
 import java.util.ArrayList;
@@ -19,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Lists the chunks and packs of incarnations that ended at least the orphan delay ago, a page at a time, and deletes those that
  * the state does not know: uploads that were never committed, and late repetitions of uploads that have been deleted. Objects
- * of any incarnation that this log has not recorded are left alone, whatever their key.
+ * of any incarnation that this log has not recorded are left alone, unless an obsolete manifest shows it to be an offline tiering of this log.
  *
  * <p>An earlier owner can commit nothing more. This owner's objects are judged only when every upload that had started before
  * the listing has been added to the log or abandoned, or is a pending merge or compaction. The state includes records whose commit is still unknown, so an object
@@ -40,7 +43,7 @@ final class OrphanCollector {
     /** The end of the windows that may have been uploading when {@link #listedKeys} were listed. */
     private long uploadEndIndex;
 
-    private record Pass(ObjectScan scan, int incarnationCount) {}
+    private record Pass(ObjectScan scan, int incarnationCount, List<String> obsoleteManifestKeys) {}
 
     OrphanCollector(
             CatalogContext context,
@@ -60,7 +63,7 @@ final class OrphanCollector {
         long intervalNanos = context.getConfig().intervalNanos();
         Pass current = pass;
         if (current == null) {
-            return incarnations.renewIncarnation().thenRun(this::startPass).thenApply(_ -> intervalNanos);
+            return incarnations.renewIncarnation().thenCompose(_ -> startPass()).thenApply(_ -> intervalNanos);
         }
         if (listedKeys.isEmpty() && current.scan.isFinished()) {
             // The pause bounds the mean request rate, whatever the size of the bucket.
@@ -72,12 +75,55 @@ final class OrphanCollector {
         return step.thenApply(_ -> intervalNanos / PAGES_PER_INTERVAL);
     }
 
-    private void startPass() {
-        List<String> paths = incarnations.findCollectableIncarnations().stream()
-                .map(incarnation -> context.keys().getIncarnationPath(incarnation.id()))
+    private CompletableFuture<Void> startPass() {
+        List<Long> loggedIds = incarnations.findCollectableIncarnations().stream()
+                .map(Incarnation::id)
                 .toList();
-        pass = paths.isEmpty() ? null : new Pass(new ObjectScan(context.bucket(), paths), paths.size());
-        deletionRefused = false;
+        if (loggedIds.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return fence.getManifests()
+                .listObsoleteKeys()
+                .thenCompose(manifestKeys -> Tasks.mapInParallel(manifestKeys, this::readOfflineIncarnationIds)
+                        .thenAccept(offlineIds -> {
+                            List<String> paths = Stream.concat(
+                                            loggedIds.stream(),
+                                            offlineIds.stream().flatMap(List::stream))
+                                    .map(context.keys()::getIncarnationPath)
+                                    .toList();
+                            pass = new Pass(new ObjectScan(context.bucket(), paths), loggedIds.size(), manifestKeys);
+                            deletionRefused = false;
+                        }));
+    }
+
+    /**
+     * This log has continued without the result of such a tiering, so only obsolete manifests refer to its objects. A restore
+     * continues that result instead, in a later generation, and has its incarnations.
+     */
+    private CompletableFuture<List<Long>> readOfflineIncarnationIds(String manifestKey) {
+        ManifestKey key = ManifestKey.parseKey(manifestKey).orElse(null);
+        long generation = Generations.getGeneration(context.keys().getOwnerEpoch());
+        if (key == null || key.incarnationId() == null || Generations.getGeneration(key.ownerEpoch()) != generation) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        return key.isInLog(context.getCatalogState(), generation, context.bucket())
+                .thenCompose(contained -> contained
+                        ? context.bucket()
+                                .readObject(
+                                        manifestKey,
+                                        content -> LogSnapshot.listIncarnationsAfter(
+                                                        CatalogManifest.decodeManifest(manifestKey, content)
+                                                                .checkpoint()
+                                                                .catalog()
+                                                                .incarnations(),
+                                                        key.incarnationId())
+                                                .stream()
+                                                .map(Incarnation::id)
+                                                .toList())
+                        : CompletableFuture.completedFuture(List.<Long>of()))
+                .exceptionallyCompose(failure -> LostObjects.indicatesDamage(failure)
+                        ? CompletableFuture.completedFuture(List.of())
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** A credential without the rights for this must not keep the incarnations forever, so a failure is only logged. */
@@ -102,7 +148,7 @@ final class OrphanCollector {
             context.container()
                     .writer()
                     .appendRecord(new IncarnationsCollected(finished.incarnationCount, manifestKey));
-            return garbageCollector.deleteLeftoverObjects();
+            return garbageCollector.deleteLeftoverObjects(finished.obsoleteManifestKeys);
         });
     }
 
