@@ -9,4 +9,7 @@
 **Considered, and not built.** Storing it needs a component at level 5. A consumer that gets a foreign epoch, as from offsets that MirrorMaker has copied, compares it with the epoch in Metadata and validates its position.
 Clients other than Java are offered neither, and how each of them then behaves was not tested. No position depends on the dropped value.
 
+Returning it can do harm. librdkafka's changelog has a fix for "stored offsets not being committed if they lacked the leader epoch", and its comparison of positions prefers the epoch.
+Its batches here have no epoch, so by reading, a release before that fix would never commit again after a migration had copied one. That was not run.
+
 **Test.** `RenumberedOffsetsTest.commitKeepsItsLeaderEpoch`, expected to fail.

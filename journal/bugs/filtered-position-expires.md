@@ -22,7 +22,7 @@ The same holds for a reader that is paused or slow, which is a cut in memory, fo
 A position that must outlast excluded events has to be registered with the cluster, which is what a group is.
 
 A model reviewer has checked this proof, with two corrections. The cluster knows a slow reader while it is connected, so the proof applies to it only because its
-connection can end at any time. And a group that is created or reset during a scan is not scanned, so for that one expiry it is like a cut.
+connection can end at any time. And a group that is created or reset [after its last scan](group-reset-during-scan-expires.md) is not scanned, so for that one expiry it is like a cut.
 
 **Fix for the rest.** [Segments stay](../expiry.md), so events of another segment's key range expire no position, also not that of a paused reader
 or of a reset to a cut. Before events expire, the controller's node reads the unprocessed ones of each group that has a filter, and the coordinator logs

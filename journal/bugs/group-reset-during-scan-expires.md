@@ -1,11 +1,15 @@
-# A filtered group that is reset during its scan expires with excluded events
+# A filtered group that was reset during its scan expired with excluded events
 
-**Open.** Found by a model reviewer of [the proof for cuts](filtered-position-expires.md).
+**Found by** a model reviewer of [the proof for cuts](filtered-position-expires.md).
 
-**Symptom.** A truncation waits for the scan of a filtered group, and the group is reset to a cut before the new start. It then fails with `DATA_EXPIRED`, although its filter selects none of the expired events. No event is skipped.
+**Symptom.** A truncation waited for the scan of a filtered group, and the group was reset to a cut before the new start. It then failed with `DATA_EXPIRED`, although its filter selected none of the expired events. No event was skipped.
 
-**Cause.** The reset ends the scan in `FilteredGroupScanner`, and the events expire without another one.
+**Cause.** The reset ended the scan in `FilteredGroupScanner`, and the events expired without another one.
 
-No complete fix exists. The start time has moved before the scan begins, and the same reset an instant after the expiry brings a cut that the cluster has never seen, to which the proof applies. A second scan would only move that instant, and repeated resets could then delay an expiry without limit. It was not built.
+**Fix.** After a pass that has read events, the scanner lists the groups again, and scans each that has been created or reset meanwhile. It makes at most four passes, so resets cannot delay an expiry without limit.
 
-**Test.** `DelayedExpiryTest.groupThatIsResetDuringItsScanPassesExcludedEvents`, which is expected to fail.
+**Limit.** No complete fix exists. A reset after the last pass, like one an instant after the expiry, brings a cut that the cluster has not seen in time, to which the proof applies.
+
+**Test.** `DelayedExpiryTest.groupThatIsResetDuringItsScanPassesExcludedEvents`.
+
+**Cost.** One more listing, and one more request for each group, in an expiry that has scanned one.

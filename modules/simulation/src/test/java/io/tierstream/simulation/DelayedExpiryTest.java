@@ -88,7 +88,6 @@ class DelayedExpiryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "group-reset-during-scan-expires", message = "the poll after the reset.*expired")
     void groupThatIsResetDuringItsScanPassesExcludedEvents() {
         GroupStart.Cut cut = scenario.awaitResult(groups.describeGroup(STREAM_NAME, GROUP_NAME))
                 .getCut();

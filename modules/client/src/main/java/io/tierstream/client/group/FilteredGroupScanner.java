@@ -9,6 +9,7 @@ import io.tierstream.client.reader.EventBatch;
 import io.tierstream.client.reader.StreamReader;
 import io.tierstream.protocol.message.ControllerMessage.Layout;
 import io.tierstream.protocol.message.GroupMessage.GroupFilter;
+import io.tierstream.protocol.message.GroupMessage.GroupKey;
 import io.tierstream.protocol.message.GroupMessage.GroupSnapshot;
 import io.tierstream.protocol.message.GroupMessage.GroupSummary;
 import io.tierstream.protocol.message.GroupMessage.PendingSkip;
@@ -24,9 +25,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -42,8 +45,13 @@ public final class FilteredGroupScanner {
     private static final long BUFFER_BYTES = 16 << 20;
     private static final long GROUP_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Bounds the delay of an expiry by repeated resets. */
+    private static final int MAX_PASS_COUNT = 4;
+
     private final ClusterClient cluster;
     private final Executor workers;
+
+    private record ScannedStart(GroupKey group, long startGeneration) {}
 
     /** {@code workers} decode slices. */
     public FilteredGroupScanner(ClusterClient cluster, Executor workers) {
@@ -56,29 +64,49 @@ public final class FilteredGroupScanner {
      * not passed the tiered ones, and fails only with a retryable error. {@code groupListener} receives the name of each group before its scan.
      */
     public CompletableFuture<Void> scanGroups(Layout start, long timeMicros, Consumer<String> groupListener) {
-        var stream = new StreamGroups(cluster, start);
-        return ignorePermanentFailure(stream.listGroups().thenCompose(groups -> {
+        return ignorePermanentFailure(scanNewStarts(
+                new StreamGroups(cluster, start), timeMicros, groupListener, new HashSet<>(), MAX_PASS_COUNT));
+    }
+
+    /** A group can be created or reset while events are read, so each pass that has found a filter is followed by another. */
+    private CompletableFuture<Void> scanNewStarts(
+            StreamGroups stream,
+            long timeMicros,
+            Consumer<String> groupListener,
+            Set<ScannedStart> scannedStarts,
+            int maxPassCount) {
+        int previousCount = scannedStarts.size();
+        return stream.listGroups().thenCompose(groups -> {
             CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
             for (GroupSummary group : groups.groups()) {
                 result = result.thenCompose(ignored -> {
                     groupListener.accept(group.name());
                     return ignorePermanentFailure(stream.fetchSnapshot(group.name())
-                            .thenCompose(snapshot -> scanGroup(stream, snapshot, timeMicros)));
+                            .thenCompose(snapshot -> needsScan(snapshot, timeMicros)
+                                            && scannedStarts.add(
+                                                    new ScannedStart(snapshot.group(), snapshot.startGeneration()))
+                                    ? scanGroup(stream, snapshot, timeMicros)
+                                    : CompletableFuture.completedFuture(null)));
                 });
             }
-            return result;
-        }));
+            return result.thenCompose(ignored -> scannedStarts.size() > previousCount && maxPassCount > 1
+                    ? scanNewStarts(stream, timeMicros, groupListener, scannedStarts, maxPassCount - 1)
+                    : CompletableFuture.completedFuture(null));
+        });
+    }
+
+    private static boolean needsScan(GroupSnapshot group, long timeMicros) {
+        GroupFilter filter = group.findWidestFilter();
+        PendingSkip pending = group.pendingSkip();
+        return filter != null
+                && !filter.equals(GroupFilter.ALL)
+                && group.findFromMicros() < timeMicros
+                && (pending == null || pending.timeMicros() < timeMicros);
     }
 
     private CompletableFuture<Void> scanGroup(StreamGroups stream, GroupSnapshot group, long timeMicros) {
-        GroupFilter filter = group.findWidestFilter();
-        if (filter == null || filter.equals(GroupFilter.ALL) || group.findFromMicros() >= timeMicros) {
-            return CompletableFuture.completedFuture(null);
-        }
+        GroupFilter filter = Objects.requireNonNull(group.findWidestFilter());
         PendingSkip pending = group.pendingSkip();
-        if (pending != null && pending.timeMicros() >= timeMicros) {
-            return CompletableFuture.completedFuture(null);
-        }
         // Without members, nobody can commit expired events, so the read starts at those and fails.
         long fromMicros = pending == null || group.members().isEmpty()
                 ? group.findFromMicros()
