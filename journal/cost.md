@@ -51,7 +51,7 @@ Traffic between zones is assumed to cost 0.02 for each GB, and traffic to S3 wit
 ## Journal disk for an outage
 
 Normal streams run at full rate until the journal is 65% full, and stop at 80%; see backpressure.
-The sum of `journal.capacity` over the nodes is therefore:
+Without [padding, the recovery reserve and failed nodes](replica-placement.md), the sum of `journal.capacity` over the nodes is therefore:
 
 ```
 appended bytes per second x seconds of outage x 3 copies x 1.05 / 0.65

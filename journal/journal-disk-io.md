@@ -86,7 +86,7 @@ layouts.
 - Batches are written one at a time. An invalid last batch is a torn write, unless the manifest records it as synced. Any other
   invalid batch is corruption.
 - 1/16 of the capacity, between 16 MiB and 512 MiB, is reserved for recovery. Appends wait when the rest is full. Repair stops
-  when three quarters of the rest are used.
+  at 7% of the rest, or [at 20%](bugs/repair-takes-high-priority-space.md) if the missing copy may return.
 - Writes use direct I/O and `O_DSYNC`; buffered I/O where the file system has no direct I/O.
 - Start-up writes the manifest and the last batch again, because after a failed sync they can be in the page cache only.
 - Any I/O error takes the replica out of service, and so does a directory of another cluster or format version. The node loads the

@@ -73,13 +73,13 @@ values at one index, so a copy with a correct CRC32C is valid on whichever node 
 
 A log is a list of **extents**, kept by the controller. An extent is a run of indexes with one owner epoch and 1, 3 or 5 slots.
 A slot names a node and its **incarnation** (one opening of its journal, normally at the start of its process), or is vacant. The nodes are in distinct zones, and the
-owner's own node is preferred, then its successors on a ring of the nodes, so that all hold equally many replicas. Where the
+owner's own node is preferred, then its successors on a ring of the nodes, so that all hold equally many replicas, unless [space or write rates](replica-placement.md) differ. Where the
 journal has nodes of its own, each extent takes random ones. A cluster with fewer zones than slots spreads the slots evenly over its zones.
 
 | Step | Rule |
 | --- | --- |
 | Append | The owner sends each entry to every slot. It commits when a majority of the slots has synced it and all earlier entries have committed. |
-| Roll | The owner registers a new extent when the active one holds 1 GiB, a replica fails, restarts, drains or lags, or a vacant slot can be filled. Commits continue meanwhile, also without a controller quorum. |
+| Roll | The owner registers a new extent when the active one holds 1 GiB, a replica fails, restarts, drains or lags, a vacant slot can be filled, or a [better node](replica-placement.md) exists. Commits continue meanwhile, also without a controller quorum. |
 | Slow replica | A replica is dropped when it lacks 32 MiB of one log's committed entries, or is silent for 2 s. |
 | Fence | Any message of a later owner ends the earlier owner's session on that replica. The replica answers a fence once it is on disk. |
 | Confirm | To prove that it is still current without a write, the owner asks each slot whether its session is open. A majority suffices. |

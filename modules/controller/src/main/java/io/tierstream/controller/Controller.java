@@ -5,6 +5,7 @@ import io.tierstream.controller.membership.CatalogGate;
 import io.tierstream.controller.membership.FailureDetector;
 import io.tierstream.controller.membership.FenceRelay;
 import io.tierstream.controller.membership.HealthTracker;
+import io.tierstream.controller.membership.JournalLoadRelay;
 import io.tierstream.controller.membership.LossDeclarations;
 import io.tierstream.controller.membership.PositionBarrier;
 import io.tierstream.controller.membership.ReachabilityProber;
@@ -78,6 +79,7 @@ public final class Controller {
     private final MetadataState state;
     private final FailureDetector detector;
     private final FenceRelay fenceRelay;
+    private final JournalLoadRelay journalLoadRelay;
     private final CatalogGate catalogGate;
     private final HealthTracker health;
     private final ReachabilityProber prober;
@@ -120,6 +122,7 @@ public final class Controller {
         this.state = new MetadataState(config.getVoterAddresses(), new StateObserver());
         this.detector = new FailureDetector(config, loop.getNanos());
         this.fenceRelay = new FenceRelay(detector);
+        this.journalLoadRelay = new JournalLoadRelay(detector);
         this.catalogGate = new CatalogGate(state, detector, fenceRelay);
         this.health = new HealthTracker(detector);
         this.prober = new ReachabilityProber(loop, detector, agent.getNodeId());
@@ -444,6 +447,9 @@ public final class Controller {
             }
             boolean changed = detector.recordHeartbeat(connection, heartbeat);
             fenceRelay.answerHeartbeat(connection, heartbeat, state.getView(), leader != null);
+            if (leader != null) {
+                journalLoadRelay.answerHeartbeat(connection, heartbeat, state.getView());
+            }
             if (leader != null
                     && !heartbeat.awaited().isEmpty()
                     && heartbeat.clusterId().equals(state.getView().clusterId())) {

@@ -4,6 +4,7 @@ import io.tierstream.controller.config.ControllerConfig;
 import io.tierstream.controller.membership.FailureDetector;
 import io.tierstream.protocol.message.ControllerMessage.GetView;
 import io.tierstream.protocol.message.ControllerMessage.Heartbeat;
+import io.tierstream.protocol.message.ControllerMessage.JournalLoads;
 import io.tierstream.protocol.message.ControllerMessage.LeaderRaftAddress;
 import io.tierstream.protocol.message.ControllerMessage.PositionSaved;
 import io.tierstream.protocol.message.ControllerMessage.Probation;
@@ -23,6 +24,7 @@ import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.JournalLoad;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.TierstreamException;
@@ -118,6 +120,13 @@ public final class NodeAgent {
         }
 
         default void onFenceState(FenceState state) {}
+
+        /** Polled for each heartbeat. Null if the node does not need {@link #onJournalLoads}. */
+        default @Nullable JournalLoad getJournalLoad() {
+            return null;
+        }
+
+        default void onJournalLoads(List<JournalLoad> loads) {}
 
         /** The node belongs to another cluster, its id is in use, or its release does not fit. The agent has closed itself. */
         void onRefused(TierstreamException cause);
@@ -269,7 +278,8 @@ public final class NodeAgent {
             refreshProblems();
             WorkReport work = listener.getWorkReport();
             FenceReport fence = listener.getFenceReport();
-            links.forEach(link -> link.sendHeartbeat(statuses, work, fence));
+            JournalLoad journalLoad = listener.getJournalLoad();
+            links.forEach(link -> link.sendHeartbeat(statuses, work, fence, journalLoad));
         }
     }
 
@@ -466,7 +476,8 @@ public final class NodeAgent {
             this.address = address;
         }
 
-        void sendHeartbeat(List<ContainerStatus> statuses, WorkReport work, FenceReport fence) {
+        void sendHeartbeat(
+                List<ContainerStatus> statuses, WorkReport work, FenceReport fence, @Nullable JournalLoad journalLoad) {
             if (connection != null && ++unacknowledgedCount > MAX_UNACKNOWLEDGED_HEARTBEATS) {
                 if (silentConnection == null) {
                     silentConnection = connection;
@@ -496,7 +507,8 @@ public final class NodeAgent {
                     probations,
                     unreachableNodeIds,
                     statePosition,
-                    fence));
+                    fence,
+                    journalLoad));
             sentStatuses = statuses;
         }
 
@@ -541,6 +553,8 @@ public final class NodeAgent {
                 acceptView(newView, address);
             } else if (message instanceof FenceState state) {
                 listener.onFenceState(state);
+            } else if (message instanceof JournalLoads(List<JournalLoad> loads)) {
+                listener.onJournalLoads(loads);
             } else if (message instanceof LeaderRaftAddress(Address leaderAddress)) {
                 leaderRaftAddress = leaderAddress;
             } else if (message instanceof StatePosition position && acceptPosition(position)) {

@@ -524,6 +524,7 @@ class MembershipTest {
                         List.of(),
                         List.of(),
                         null,
-                        FenceReport.EMPTY));
+                        FenceReport.EMPTY,
+                        null));
     }
 }

@@ -9,6 +9,7 @@ import io.tierstream.controller.TokenSynchronizer;
 import io.tierstream.controller.TokenSynchronizer.LegacyFile;
 import io.tierstream.controller.clock.ClockSynchronizer;
 import io.tierstream.controller.config.ControllerConfig.Voter;
+import io.tierstream.journal.log.JournalLoadTable;
 import io.tierstream.journal.log.ReplicatedLogFactory;
 import io.tierstream.journal.replica.ReplicaSupervisor;
 import io.tierstream.protocol.message.ControllerMessage.StatePosition;
@@ -16,6 +17,7 @@ import io.tierstream.protocol.message.FenceMessage.FenceReport;
 import io.tierstream.protocol.message.FenceMessage.FenceState;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.JournalLoad;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.model.ProblemCode;
@@ -57,6 +59,11 @@ public final class NodeAssembly {
     // Confined to the control loop.
     private NodeInfo self;
     private boolean storeRoleDropped;
+    private final JournalLoadTable journalLoads = new JournalLoadTable();
+
+    /** Written on the journal's loop. */
+    private volatile JournalLoad localJournalLoad;
+
     private @Nullable NodeAgent agent;
     private @Nullable ClockSynchronizer clock;
     private boolean clockChecked;
@@ -118,6 +125,7 @@ public final class NodeAssembly {
     public NodeAssembly(NodeSpec spec, NodeResources resources, Listener listener) {
         this.spec = spec;
         this.self = spec.self();
+        this.localJournalLoad = JournalLoad.createAbsent(self.nodeId());
         this.resources = resources;
         this.listener = listener;
         this.controlLoop = resources.loopFactory().apply("control");
@@ -320,7 +328,7 @@ public final class NodeAssembly {
                 spec.store(),
                 containerLoops,
                 resources.registry(),
-                new ReplicatedLogFactory(spec.self(), spec.journal(), resources.registry()),
+                new ReplicatedLogFactory(spec.self(), spec.journal(), resources.registry(), journalLoads),
                 guard,
                 resources.workers(),
                 createLoop("latest"));
@@ -407,6 +415,28 @@ public final class NodeAssembly {
             if (bucket != null) {
                 bucket.getFenceRegistry().applyState(state);
             }
+        }
+
+        /** Returns the sample that the previous heartbeat requested, or null if every journal node holds every log. */
+        @Override
+        public @Nullable JournalLoad getJournalLoad() {
+            ClusterView view = requireNonNull(agent).getView();
+            if (view == null
+                    || view.members().stream()
+                                    .filter(member -> member.node().roles().contains(Role.JOURNAL))
+                                    .count()
+                            <= spec.journal().replicationFactor()) {
+                return null;
+            }
+            if (replica != null) {
+                replica.execute(supervisor -> localJournalLoad = supervisor.getLoad());
+            }
+            return localJournalLoad;
+        }
+
+        @Override
+        public void onJournalLoads(List<JournalLoad> loads) {
+            journalLoads.setLoads(loads, controlLoop.getNanos());
         }
 
         @Override

@@ -102,6 +102,11 @@ public final class FailureDetector {
         return changed;
     }
 
+    boolean isLatestHeartbeatAcknowledged(Connection connection) {
+        NodeSession session = sessions.get(connection);
+        return session != null && (session.heartbeatCount - 1) % HEARTBEATS_PER_ACKNOWLEDGEMENT == 0;
+    }
+
     /** Forgets a connection, and returns whether it carried heartbeats. */
     public boolean removeConnection(Connection connection) {
         return sessions.remove(connection) != null;

@@ -159,7 +159,8 @@ class FenceRelayTest {
                 List.of(),
                 List.of(),
                 null,
-                report);
+                report,
+                null);
     }
 
     private static final class RecordingConnection implements Connection {

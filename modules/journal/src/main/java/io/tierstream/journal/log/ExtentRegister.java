@@ -36,10 +36,12 @@ final class ExtentRegister {
     private Extents lastSent = new Extents(0, 0, List.of());
     private long version;
     private long startIndex;
+    private long nextExtentId;
     private boolean updating;
 
     ExtentRegister(LogContext context) {
         this.context = context;
+        this.nextExtentId = context.ownerEpoch << Integer.SIZE;
         this.controller = new ControllerClient(context.loop, rankVoters(context.getView()));
         onViewChanged();
     }
@@ -68,6 +70,14 @@ final class ExtentRegister {
             }
         }
         throw new IllegalArgumentException("index=%d is beyond the extents %s".formatted(index, extents));
+    }
+
+    long getNextExtentId() {
+        return nextExtentId;
+    }
+
+    long allocateExtentId() {
+        return nextExtentId++;
     }
 
     long getStartIndex() {
@@ -105,6 +115,28 @@ final class ExtentRegister {
             extents.set(index, extent.withReplicas(replicas));
             store(() -> {});
         }
+    }
+
+    /**
+     * Divides a sealed extent at {@code entryIndex} in the local list, and returns the first part. Returns {@code extent} if it has
+     * left the list, or has no untruncated entry before {@code entryIndex}.
+     */
+    Extent splitSealed(Extent extent, long entryIndex) {
+        int index = extents.indexOf(extent);
+        if (index < 0 || entryIndex <= Math.max(extent.firstIndex(), startIndex)) {
+            return extent;
+        }
+        extents.set(index, extent.withRange(extent.firstIndex(), entryIndex));
+        extents.add(
+                index + 1,
+                new Extent(
+                        allocateExtentId(),
+                        extent.ownerEpoch(),
+                        entryIndex,
+                        extent.endIndex(),
+                        extent.replicationFactor(),
+                        extent.replicas()));
+        return extents.get(index);
     }
 
     /** Joins adjacent sealed extents of one epoch and replica set, which bounds the list while nothing is truncated. */

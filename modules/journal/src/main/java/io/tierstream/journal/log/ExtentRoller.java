@@ -1,9 +1,11 @@
 package io.tierstream.journal.log;
 
+import io.tierstream.journal.log.ReplicaBalancer.Move;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.Extent;
 import io.tierstream.protocol.model.Extent.Replica;
+import io.tierstream.protocol.model.JournalLoad;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,12 +44,19 @@ final class ExtentRoller implements ReplicaStream.Listener {
     private final Runnable onFirstExtentActive;
     private final Runnable onCommitted;
     private final StreamPool pool;
+    private final ReplicaBalancer balancer;
     private final int majority;
     private List<Integer> successorNodeIds;
     private List<Integer> avoidedNodeIds = List.of();
+
+    /** The nodes after the move that the {@link ReplicaBalancer} has planned, until its roll ends or fails. */
+    private List<Integer> plannedNodeIds = List.of();
+
+    /** The nodes after the latest move, which take precedence over the successors. */
+    private List<Integer> balancedNodeIds = List.of();
+
     private @Nullable Extent active;
     private @Nullable Extent proposed;
-    private long nextExtentId;
     private long activeStartBytes;
     private boolean recovered;
 
@@ -68,7 +77,7 @@ final class ExtentRoller implements ReplicaStream.Listener {
         this.pool = new StreamPool(context, this);
         this.majority = LogContext.computeMajority(context.config.replicationFactor());
         this.successorNodeIds = Placement.listSuccessors(context.getView(), context.localNodeId);
-        this.nextExtentId = context.ownerEpoch << Integer.SIZE;
+        this.balancer = new ReplicaBalancer(context, writer);
     }
 
     /** Starts opening streams, which overlaps recovery, and checking their timeouts. */
@@ -88,6 +97,7 @@ final class ExtentRoller implements ReplicaStream.Listener {
         for (ReplicaStream stream : writer.getStreams()) {
             activeHasGap |= active != null && stream.getStatus().damagedEndIndex() > active.firstIndex();
         }
+        planMove();
         reconcile();
     }
 
@@ -170,6 +180,23 @@ final class ExtentRoller implements ReplicaStream.Listener {
         reconcile();
     }
 
+    private void planMove() {
+        IntPredicate isUsable = nodeId -> pool.isUsable(nodeId, false);
+        if (!plannedNodeIds.isEmpty() && !chooseNodes(isUsable).containsAll(plannedNodeIds)) {
+            plannedNodeIds = List.of();
+        }
+        if (active == null || proposed != null || !plannedNodeIds.isEmpty()) {
+            return;
+        }
+        Move move = balancer.planMove(nodeId -> isUsable.test(nodeId) && !avoidedNodeIds.contains(nodeId));
+        if (move != null) {
+            LOGGER.debug("containerId={} plans {}", context.containerId, move);
+            plannedNodeIds = writer.getStreams().stream()
+                    .map(stream -> stream.nodeId == move.sourceNodeId() ? move.targetNodeId() : stream.nodeId)
+                    .toList();
+        }
+    }
+
     private @Nullable ReplicaStream findLaggingStream() {
         for (ReplicaStream stream : writer.getStreams()) {
             if (stream.getLagBytes(writer.getCommittedBytes()) > context.config.maxReplicaLagBytes()) {
@@ -187,6 +214,7 @@ final class ExtentRoller implements ReplicaStream.Listener {
         }
         pool.closeStream(stream);
         pool.recordFailure(stream);
+        plannedNodeIds = List.of();
     }
 
     private void reconcile() {
@@ -236,15 +264,25 @@ final class ExtentRoller implements ReplicaStream.Listener {
                 .toList();
     }
 
-    /** Prefers the local node, which costs no network transfer, then the current ones until the extent is full, then its successors. */
+    /**
+     * Prefers the nodes of a planned move, then the local node, which costs no network transfer, then the current ones until the
+     * extent is full. The others rank by space, and where they have enough, by the latest move and as successors.
+     */
     private List<Integer> chooseNodes(IntPredicate isEligible) {
-        List<Integer> preferredNodeIds = new ArrayList<>(List.of(context.localNodeId));
+        Map<Integer, JournalLoad> loads = context.getJournalLoads();
+        List<Integer> preferredNodeIds = new ArrayList<>(plannedNodeIds);
+        if (!balancer.isLocalExcluded()) {
+            preferredNodeIds.add(context.localNodeId);
+        }
         if (proposed != null) {
             preferredNodeIds.addAll(proposed.getNodeIds());
-        } else if (!isActiveFull()) {
+        } else if (!isActiveFull() || isAnyShort(getNodeIds(active), loads)) {
             preferredNodeIds.addAll(getNodeIds(active));
         }
-        preferredNodeIds.addAll(successorNodeIds);
+        List<Integer> nextNodeIds = new ArrayList<>(balancedNodeIds);
+        nextNodeIds.addAll(successorNodeIds);
+        long seed = Placement.createSeed(context.containerId, register.getNextExtentId());
+        preferredNodeIds.addAll(Placement.rankBySpace(context.getView(), nextNodeIds, seed, loads));
         return Placement.chooseNodes(
                 context.getView(),
                 context.config.replicationFactor(),
@@ -252,8 +290,13 @@ final class ExtentRoller implements ReplicaStream.Listener {
                 avoidedNodeIds.stream()
                         .filter(nodeId -> nodeId != context.localNodeId)
                         .toList(),
-                Placement.createSeed(context.containerId, nextExtentId),
+                seed,
                 isEligible);
+    }
+
+    /** A log that is short of space moves only by a plan. Otherwise all such logs would roll to the emptiest node. */
+    private static boolean isAnyShort(List<Integer> nodeIds, Map<Integer, JournalLoad> loads) {
+        return nodeIds.stream().anyMatch(nodeId -> ReplicaBalancer.computeShortageBytes(loads.get(nodeId)) > 0);
     }
 
     private static List<Integer> getNodeIds(@Nullable Extent extent) {
@@ -276,7 +319,7 @@ final class ExtentRoller implements ReplicaStream.Listener {
             return;
         }
         var extent = new Extent(
-                nextExtentId++,
+                register.allocateExtentId(),
                 context.ownerEpoch,
                 writer.getCommitIndex(),
                 Extent.UNSEALED,
@@ -309,6 +352,10 @@ final class ExtentRoller implements ReplicaStream.Listener {
         Extent sealed = previous.withRange(previous.firstIndex(), next.firstIndex());
         register.replaceUnsealed(List.of(activeHasGap ? sealed.withUnverifiedReplicas() : sealed, next));
         active = next;
+        if (!plannedNodeIds.isEmpty() && next.getNodeIds().containsAll(plannedNodeIds)) {
+            balancedNodeIds = plannedNodeIds;
+            plannedNodeIds = List.of();
+        }
         activeStartBytes = writer.getCommittedBytes();
         activeHasGap = findOpenStreams(next).size() < next.replicas().size();
         for (ReplicaStream stream : List.copyOf(writer.getStreams())) {

@@ -9,6 +9,7 @@ import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ErrorCode;
+import io.tierstream.protocol.model.JournalLoad;
 import io.tierstream.protocol.rpc.Backoff;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Timer;
@@ -35,6 +36,7 @@ final class LogContext {
     final int containerId;
     final long ownerEpoch;
 
+    private final JournalLoadTable loadTable;
     private final Runnable onFenced;
     private final Map<Endpoint, ReplicaClient> clients = new LinkedHashMap<>();
     private final ScopedEventLoop timers;
@@ -44,6 +46,7 @@ final class LogContext {
     LogContext(
             EventLoop loop,
             JournalConfig config,
+            JournalLoadTable loadTable,
             int localNodeId,
             int containerId,
             long ownerEpoch,
@@ -52,6 +55,7 @@ final class LogContext {
         this.loop = loop;
         this.timers = new ScopedEventLoop(loop);
         this.config = config;
+        this.loadTable = loadTable;
         this.localNodeId = localNodeId;
         this.containerId = containerId;
         this.ownerEpoch = ownerEpoch;
@@ -69,6 +73,11 @@ final class LogContext {
 
     void setView(ClusterView newView) {
         view = newView;
+    }
+
+    /** Returns the known loads by node id, in no defined order. */
+    Map<Integer, JournalLoad> getJournalLoads() {
+        return loadTable.getLoads(loop.getNanos());
     }
 
     /** Returns the state of a node; one that the view does not list is down. */

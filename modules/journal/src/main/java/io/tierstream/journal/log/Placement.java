@@ -3,6 +3,7 @@ package io.tierstream.journal.log;
 import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
+import io.tierstream.protocol.model.JournalLoad;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import java.util.ArrayList;
@@ -54,10 +55,7 @@ final class Placement {
         List<Member> members = listJournalMembers(view).stream()
                 .sorted(Comparator.comparing((Member member) ->
                                 avoidedNodeIds.contains(member.node().nodeId()))
-                        .thenComparingInt(member -> computeRank(preferredNodeIds, member))
-                        .thenComparingLong(member -> new SplittableRandom(
-                                        seed * 65_599 + member.node().nodeId())
-                                .nextLong()))
+                        .thenComparing(createComparator(preferredNodeIds, seed)))
                 .toList();
         int maxCountPerZone = view.computeZoneReplicaLimit(replicationFactor);
         List<Member> chosen = new ArrayList<>();
@@ -73,6 +71,31 @@ final class Placement {
             }
         }
         return chosen.stream().map(member -> member.node().nodeId()).toList();
+    }
+
+    /**
+     * Returns the journal nodes in the order of {@link #chooseNodes}, except that those which are short of space are last, the
+     * emptiest first.
+     */
+    static List<Integer> rankBySpace(
+            ClusterView view, List<Integer> preferredNodeIds, long seed, Map<Integer, JournalLoad> loads) {
+        return listJournalMembers(view).stream()
+                .sorted(Comparator.comparingLong((Member member) -> ReplicaBalancer.computeShortageBytes(
+                                loads.get(member.node().nodeId())))
+                        .thenComparing(createComparator(preferredNodeIds, seed)))
+                .map(member -> member.node().nodeId())
+                .toList();
+    }
+
+    /** Returns whether {@code candidate} may join the replicas on {@code nodeIds}. */
+    static boolean canAddReplica(ClusterView view, int replicationFactor, List<Integer> nodeIds, Member candidate) {
+        List<Member> members = view.members().stream()
+                .filter(member -> nodeIds.contains(member.node().nodeId()))
+                .toList();
+        return candidate.state() == NodeState.UP
+                && candidate.node().roles().contains(Role.JOURNAL)
+                && !members.contains(candidate)
+                && countInZone(members, candidate.node().zone()) < view.computeZoneReplicaLimit(replicationFactor);
     }
 
     /**
@@ -126,6 +149,12 @@ final class Placement {
                 .filter(member -> member.state() != NodeState.LOST
                         && member.node().roles().contains(Role.JOURNAL))
                 .toList();
+    }
+
+    private static Comparator<Member> createComparator(List<Integer> preferredNodeIds, long seed) {
+        return Comparator.comparingInt((Member member) -> computeRank(preferredNodeIds, member))
+                .thenComparingLong(member ->
+                        new SplittableRandom(seed * 65_599 + member.node().nodeId()).nextLong());
     }
 
     private static int computeRank(List<Integer> preferredNodeIds, Member member) {

@@ -125,6 +125,10 @@ final class QuorumWriter {
         }
     }
 
+    long getReservedBytes() {
+        return reservedBytes;
+    }
+
     void detachStream(ReplicaStream stream) {
         streams.remove(stream);
     }

@@ -9,7 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,9 +43,19 @@ final class RangeCopier {
         this.lastLogNanos = context.loop.getNanos() - LOG_INTERVAL_NANOS;
     }
 
-    /** Unless the log closes first, {@code callback} runs once; inside this call if there is nothing to copy. */
-    void copyRanges(Extent extent, List<IndexRange> ranges, int targetNodeId, Consumer<Outcome> callback) {
-        new Copy(extent, ranges, targetNodeId, callback).fetchBatch();
+    /**
+     * Unless the log closes first, {@code callback} runs once; inside this call if there is nothing to copy. It also receives the
+     * index below which {@code ranges} are copied.
+     *
+     * @param surplus see {@link WriteEntries}
+     */
+    void copyRanges(
+            Extent extent,
+            List<IndexRange> ranges,
+            int targetNodeId,
+            boolean surplus,
+            ObjLongConsumer<Outcome> callback) {
+        new Copy(extent, ranges, targetNodeId, surplus, callback).fetchBatch();
     }
 
     private void logFailure(int targetNodeId, Message result) {
@@ -60,10 +70,17 @@ final class RangeCopier {
         private final Extent extent;
         private final Deque<IndexRange> ranges;
         private final int targetNodeId;
-        private final Consumer<Outcome> callback;
+        private final boolean surplus;
+        private final ObjLongConsumer<Outcome> callback;
         private long nextIndex;
 
-        Copy(Extent extent, List<IndexRange> ranges, int targetNodeId, Consumer<Outcome> callback) {
+        Copy(
+                Extent extent,
+                List<IndexRange> ranges,
+                int targetNodeId,
+                boolean surplus,
+                ObjLongConsumer<Outcome> callback) {
+            this.surplus = surplus;
             this.extent = extent;
             this.ranges = new ArrayDeque<>(ranges);
             this.targetNodeId = targetNodeId;
@@ -74,7 +91,7 @@ final class RangeCopier {
             nextIndex = Math.max(nextIndex, register.getStartIndex());
             ranges.removeIf(range -> range.endIndex() <= nextIndex);
             if (ranges.isEmpty()) {
-                callback.accept(Outcome.COMPLETE);
+                callback.accept(Outcome.COMPLETE, extent.endIndex());
                 return;
             }
             var range = new IndexRange(
@@ -83,16 +100,17 @@ final class RangeCopier {
             fetcher.fetchEntries(extent, range, context.config.batchBytes(), entries -> {
                 if (entries != null) {
                     nextIndex = range.firstIndex() + entries.infos().size();
-                    writeBatch(new WriteEntries(context.createOrigin(targetNodeId), recovery, entries));
+                    writeBatch(new WriteEntries(context.createOrigin(targetNodeId), recovery, entries, surplus));
                 } else if (range.firstIndex() < register.getStartIndex()) {
                     fetchBatch();
                 } else {
-                    callback.accept(Outcome.SOURCE_FAILED);
+                    callback.accept(Outcome.SOURCE_FAILED, range.firstIndex());
                 }
             });
         }
 
         private void writeBatch(WriteEntries request) {
+            long firstIndex = request.entries().firstIndex();
             long delayNanos = recovery
                     ? 0
                     : TimeUnit.SECONDS.toNanos(request.entries().content().readableBytes())
@@ -103,7 +121,7 @@ final class RangeCopier {
                     context.schedule(delayNanos, this::fetchBatch);
                 } else {
                     logFailure(targetNodeId, result);
-                    callback.accept(Outcome.TARGET_FAILED);
+                    callback.accept(Outcome.TARGET_FAILED, firstIndex);
                 }
             });
         }

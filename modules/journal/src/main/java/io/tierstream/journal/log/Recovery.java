@@ -246,7 +246,8 @@ final class Recovery {
             for (int nodeId : targetIds) {
                 List<IndexRange> missing = inventories.findMissing(nodeId, source.ownerEpoch(), tail);
                 if (phase == Phase.COPYING) {
-                    copier.copyRanges(source, missing, nodeId, outcome -> handleCopy(tail, nodeId, outcome));
+                    copier.copyRanges(
+                            source, missing, nodeId, false, (outcome, _) -> handleCopy(tail, nodeId, outcome));
                 }
             }
             retryIfNoMajorityRemains();

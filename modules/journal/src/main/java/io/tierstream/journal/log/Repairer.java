@@ -1,5 +1,6 @@
 package io.tierstream.journal.log;
 
+import io.tierstream.journal.log.RangeCopier.Outcome;
 import io.tierstream.protocol.message.JournalMessage.Fence;
 import io.tierstream.protocol.message.JournalMessage.IndexRange;
 import io.tierstream.protocol.message.JournalMessage.Inventory;
@@ -25,8 +26,11 @@ final class Repairer {
     private final ExtentRegister register;
     private final RangeCopier copier;
 
-    /** The nodes that failed in the previous round, which the next one avoids. */
+    /** The nodes that did not answer in the previous round, which the next one avoids. */
     private Set<Integer> avoidedNodeIds = Set.of();
+
+    /** The nodes that refused a copy in the previous round. They keep the extents that they hold, and get no others. */
+    private Set<Integer> refusingNodeIds = Set.of();
 
     Repairer(LogContext context, ExtentRegister register, EntryFetcher fetcher) {
         this.context = context;
@@ -39,18 +43,37 @@ final class Repairer {
     }
 
     private List<Integer> chooseNodes(Extent extent) {
+        long seed = Placement.createSeed(context.containerId, extent.extentId());
+        List<Integer> preferredNodeIds = new ArrayList<>(extent.getNodeIds());
+        preferredNodeIds.addAll(Placement.rankBySpace(context.getView(), List.of(), seed, context.getJournalLoads()));
         return Placement.chooseNodes(
                 context.getView(),
                 extent.replicationFactor(),
-                extent.getNodeIds(),
-                Placement.createSeed(context.containerId, extent.extentId()),
-                nodeId -> !avoidedNodeIds.contains(nodeId));
+                preferredNodeIds,
+                seed,
+                nodeId -> !avoidedNodeIds.contains(nodeId)
+                        && (!refusingNodeIds.contains(nodeId) || isVerified(extent, nodeId)));
+    }
+
+    private static boolean isVerified(Extent extent, int nodeId) {
+        return extent.getNodeIds().contains(nodeId) && !extent.replicas().contains(Replica.createUnverified(nodeId));
+    }
+
+    /** Returns whether a copy on {@code targetNodeId} would only replace one that is not known to be lost. */
+    private boolean isSurplus(Extent extent, int targetNodeId) {
+        return !extent.getNodeIds().contains(targetNodeId)
+                && extent.getNodeIds().stream()
+                                .filter(nodeId -> context.getView().findMember(nodeId) != null
+                                        && context.getNodeState(nodeId) != NodeState.LOST)
+                                .count()
+                        >= extent.replicationFactor();
     }
 
     private final class Round {
         private final Deque<Plan> plans = new ArrayDeque<>();
         private final Inventories inventories = new Inventories();
         private final Set<Integer> failedNodeIds = new TreeSet<>();
+        private final Set<Integer> failedTargetNodeIds = new TreeSet<>();
         private int pendingCount;
 
         void surveyNodes() {
@@ -102,20 +125,28 @@ final class Repairer {
             }
             int nodeId = plan.nodeIds.get(nodeIndex);
             Inventory inventory = inventories.find(nodeId);
-            if (inventory == null || failedNodeIds.contains(nodeId)) {
+            if (inventory == null) {
                 repairReplica(plan, nodeIndex + 1, complete);
                 return;
             }
             Extent extent = plan.extent;
             List<IndexRange> missing = inventories.findMissing(
                     nodeId, extent.ownerEpoch(), new IndexRange(extent.firstIndex(), extent.endIndex()));
-            copier.copyRanges(extent, missing, nodeId, outcome -> {
-                switch (outcome) {
-                    case COMPLETE -> complete.add(new Replica(nodeId, inventory.incarnation()));
-                    case TARGET_FAILED -> failedNodeIds.add(nodeId);
-                    case SOURCE_FAILED -> {}
-                }
+            if (!missing.isEmpty() && failedTargetNodeIds.contains(nodeId)) {
                 repairReplica(plan, nodeIndex + 1, complete);
+                return;
+            }
+            copier.copyRanges(extent, missing, nodeId, isSurplus(extent, nodeId), (outcome, copiedEndIndex) -> {
+                Extent copied = extent;
+                if (outcome == Outcome.TARGET_FAILED) {
+                    failedTargetNodeIds.add(nodeId);
+                    // The node keeps what it has taken, since an extent can exceed the free space of every node.
+                    copied = register.splitSealed(extent, copiedEndIndex);
+                }
+                if (outcome == Outcome.COMPLETE || !copied.equals(extent)) {
+                    complete.add(new Replica(nodeId, inventory.incarnation()));
+                }
+                repairReplica(new Plan(copied, plan.nodeIds), nodeIndex + 1, complete);
             });
         }
 
@@ -133,6 +164,7 @@ final class Repairer {
 
         private void finish() {
             avoidedNodeIds = failedNodeIds;
+            refusingNodeIds = failedTargetNodeIds;
             scheduleRound();
         }
     }

@@ -48,6 +48,7 @@ final class ReplicatedLog implements ContainerLog {
             EventLoop loop,
             JournalConfig config,
             ServiceRegistry registry,
+            JournalLoadTable loadTable,
             int localNodeId,
             int containerId,
             long ownerEpoch,
@@ -56,7 +57,8 @@ final class ReplicatedLog implements ContainerLog {
         this.registry = registry;
         this.listener = listener;
         this.startNanos = loop.getNanos();
-        this.context = new LogContext(loop, config, localNodeId, containerId, ownerEpoch, view, this::handleFenced);
+        this.context =
+                new LogContext(loop, config, loadTable, localNodeId, containerId, ownerEpoch, view, this::handleFenced);
         this.register = new ExtentRegister(context);
         this.writer = new QuorumWriter(context);
         this.roller = new ExtentRoller(context, register, writer, this::handleFirstExtent, this::handleCommit);

@@ -12,17 +12,21 @@ public final class ReplicatedLogFactory implements ContainerLog.Factory {
     private final NodeInfo self;
     private final JournalConfig config;
     private final ServiceRegistry registry;
+    private final JournalLoadTable loadTable;
 
     /** Each open log registers its container's {@code CONTAINER_LOG} service in {@code registry}. */
-    public ReplicatedLogFactory(NodeInfo self, JournalConfig config, ServiceRegistry registry) {
+    public ReplicatedLogFactory(
+            NodeInfo self, JournalConfig config, ServiceRegistry registry, JournalLoadTable loadTable) {
         this.self = self;
         this.config = config;
         this.registry = registry;
+        this.loadTable = loadTable;
     }
 
     @Override
     public ContainerLog openLog(
             EventLoop loop, int containerId, long ownerEpoch, ClusterView view, ContainerLog.Listener listener) {
-        return new ReplicatedLog(loop, config, registry, self.nodeId(), containerId, ownerEpoch, view, listener);
+        return new ReplicatedLog(
+                loop, config, registry, loadTable, self.nodeId(), containerId, ownerEpoch, view, listener);
     }
 }

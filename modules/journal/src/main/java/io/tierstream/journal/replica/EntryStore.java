@@ -39,11 +39,17 @@ final class EntryStore {
     /** The level at which owners pace appends of normal priority. */
     private static final int INDEX_PROBLEM_FREE_PERCENT = 35;
 
+    /** The level at which owners refuse appends of normal priority. The space below it is for those of high priority. */
+    private static final int HIGH_PRIORITY_FREE_PERCENT = 20;
+
     /** The reason for a write, which decides how much free space it must leave. */
     enum Purpose {
         APPEND,
         RECOVERY,
-        REPAIR
+        REPAIR,
+
+        /** A repair of entries whose missing copy still exists on a node that may return. */
+        SURPLUS_REPAIR
     }
 
     private final EventLoop loop;
@@ -61,6 +67,7 @@ final class EntryStore {
     private boolean manifestOutdated;
     private boolean closed;
     private long reservedBytes;
+    private long writtenBytes;
 
     /** The greatest free space, with the reserve, since the start. */
     private long maxFreeBytes;
@@ -143,13 +150,16 @@ final class EntryStore {
         return switch (purpose) {
             case APPEND -> !batchWriter.isQueueFull() && writableBytes - config.reserveBytes() > byteCount;
             case RECOVERY -> writableBytes > byteCount;
-            case REPAIR ->
-                !batchWriter.isQueueFull()
-                        && getFreeBytes() - reservedBytes > byteCount
-                        && new Space(getCapacityBytes(), getFreeBytes(), reservedBytes)
-                                        .computeBytesAboveLevel(Space.FINAL_RESERVE_PERCENT)
-                                > byteCount;
+            case REPAIR -> hasRepairSpace(Space.FINAL_RESERVE_PERCENT, byteCount);
+            case SURPLUS_REPAIR -> hasRepairSpace(HIGH_PRIORITY_FREE_PERCENT, byteCount);
         };
+    }
+
+    private boolean hasRepairSpace(int levelPercent, int byteCount) {
+        return !batchWriter.isQueueFull()
+                && getFreeBytes() - reservedBytes > byteCount
+                && new Space(getCapacityBytes(), getFreeBytes(), reservedBytes).computeBytesAboveLevel(levelPercent)
+                        > byteCount;
     }
 
     /**
@@ -190,7 +200,13 @@ final class EntryStore {
     }
 
     void writeEntry(BatchWriter.Entry entry, Runnable onDurable) {
+        writtenBytes += entry.content().readableBytes();
         batchWriter.writeEntry(entry, onDurable);
+    }
+
+    /** Returns the total length of the entries that were passed to {@link #writeEntry}. */
+    long getWrittenBytes() {
+        return writtenBytes;
     }
 
     EventLoop getLoop() {

@@ -4,6 +4,7 @@ import io.tierstream.journal.JournalConfig;
 import io.tierstream.protocol.message.JournalMessage.RelayTruncation;
 import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.JournalLoad;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.runtime.EventLoop;
 import io.tierstream.protocol.runtime.Service;
@@ -42,6 +43,9 @@ public final class JournalReplica {
     private ServiceRegistry.@Nullable Registration registration;
     private @Nullable Timer tickTimer;
     private long tickCount;
+    private long sampleNanos;
+    private long sampleBytes;
+    private double bytesPerSecond;
     private boolean closed;
 
     /**
@@ -68,6 +72,7 @@ public final class JournalReplica {
                                     disk.getBlockBytes()));
         }
         this.loop = loop;
+        this.sampleNanos = loop.getNanos();
         this.self = self;
         this.config = config;
         this.registry = registry;
@@ -105,6 +110,14 @@ public final class JournalReplica {
     /** Returns for how long the disk has completed none of its pending writes. */
     long getStalledNanos() {
         return monitoredDisk.getStalledNanos();
+    }
+
+    public JournalLoad getLoad() {
+        return isServing()
+                ? new JournalLoad(
+                        self.nodeId(), store.getCapacityBytes(), store.getFreeBytes(), store.getReservedBytes(), (long)
+                                bytesPerSecond)
+                : JournalLoad.createAbsent(self.nodeId());
     }
 
     boolean isServing() {
@@ -159,11 +172,20 @@ public final class JournalReplica {
         tickTimer = loop.schedule(config.tickNanos(), this::handleTick);
         long ticksPerHeartbeat = config.replicaTimeoutNanos() / config.tickNanos() / HEARTBEATS_PER_TIMEOUT;
         boolean heartbeat = tickCount++ % ticksPerHeartbeat == 0;
+        sampleWriteRate();
         server.refreshSessions(heartbeat);
         truncationRequester.sendRequests(Objects.requireNonNull(view), heartbeat);
         if (heartbeat) {
             store.refreshManifest();
         }
+    }
+
+    /** A moving average with a time constant of one second. */
+    private void sampleWriteRate() {
+        double elapsedSeconds = (double) (loop.getNanos() - sampleNanos) / 1e9;
+        bytesPerSecond = (bytesPerSecond + (double) (store.getWrittenBytes() - sampleBytes)) / (1 + elapsedSeconds);
+        sampleNanos = loop.getNanos();
+        sampleBytes = store.getWrittenBytes();
     }
 
     private void relayTruncation(RelayTruncation request, Consumer<Message> respond) {

@@ -170,7 +170,8 @@ final class ReplicaServer {
                     "the entries from firstIndex=%d are malformed or failed their checksums"
                             .formatted(entries.firstIndex()));
         }
-        if (!store.hasSpace(request.recovery() ? Purpose.RECOVERY : Purpose.REPAIR, content.readableBytes())) {
+        Purpose repairPurpose = request.surplus() ? Purpose.SURPLUS_REPAIR : Purpose.REPAIR;
+        if (!store.hasSpace(request.recovery() ? Purpose.RECOVERY : repairPurpose, content.readableBytes())) {
             throw new TierstreamException(
                     ErrorCode.THROTTLED,
                     "the journal of nodeId=%d has no space for %d bytes"

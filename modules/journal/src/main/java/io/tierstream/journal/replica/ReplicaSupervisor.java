@@ -2,6 +2,7 @@ package io.tierstream.journal.replica;
 
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.protocol.model.ClusterView;
+import io.tierstream.protocol.model.JournalLoad;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.ProblemCode;
 import io.tierstream.protocol.rpc.Backoff;
@@ -74,6 +75,10 @@ public final class ReplicaSupervisor {
     public void onViewChanged(ClusterView newView) {
         view = newView;
         replica.onViewChanged(newView);
+    }
+
+    public JournalLoad getLoad() {
+        return replica.getLoad();
     }
 
     public void close() {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -28,21 +29,36 @@ class RandomFaultTest {
 
     @Test
     void keepsEveryCommittedEntryAndResumesProgress() {
-        long firstSeed = Long.getLong("journal.firstSeed", 0);
-        LongStream.range(firstSeed, firstSeed + Long.getLong("journal.seedCount", 400))
-                .parallel()
-                .forEach(seed -> {
-                    try {
-                        new Scenario(seed).run();
-                    } catch (AssertionError | RuntimeException error) {
-                        throw new AssertionError("seed=%d: %s".formatted(seed, error.getMessage()), error);
-                    }
-                });
+        runSeeds(400, seed -> new Scenario(seed).run());
+    }
+
+    @Test
+    void keepsEveryCommittedEntryWhileReplicasAreBalanced() {
+        runSeeds(100, seed -> {
+            var scenario = new Scenario(seed);
+            scenario.cluster.addNode();
+            scenario.cluster.addNode();
+            scenario.cluster.startLoadReports(Duration.ofMillis(50 + seed % 10 * 100));
+            scenario.run();
+        });
     }
 
     @Test
     void oneSeedGivesOneTrace() {
         assertThat(new Scenario(1).run()).isEqualTo(new Scenario(1).run());
+    }
+
+    private static void runSeeds(long defaultCount, LongConsumer runner) {
+        long firstSeed = Long.getLong("journal.firstSeed", 0);
+        LongStream.range(firstSeed, firstSeed + Long.getLong("journal.seedCount", defaultCount))
+                .parallel()
+                .forEach(seed -> {
+                    try {
+                        runner.accept(seed);
+                    } catch (AssertionError | RuntimeException error) {
+                        throw new AssertionError("seed=%d: %s".formatted(seed, error.getMessage()), error);
+                    }
+                });
     }
 
     private static final class Scenario {

@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.Extent;
-import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.Latency;
 import java.time.Duration;
 import java.util.List;
@@ -393,7 +392,6 @@ class ReplicationTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "repair-takes-high-priority-space", message = "freePercent after the node's return")
     void highPriorityAppendsRegainTheirSpaceWhenAReplacedReplicaReturns() {
         cluster.fillJournal(owner, 20);
         cluster.addNode();

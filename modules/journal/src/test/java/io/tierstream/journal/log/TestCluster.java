@@ -8,6 +8,7 @@ import io.tierstream.protocol.model.ClusterView.Member;
 import io.tierstream.protocol.model.ClusterView.NodeState;
 import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.Extent;
+import io.tierstream.protocol.model.JournalLoad;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.NodeInfo.Role;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -37,6 +38,7 @@ final class TestCluster {
     private final Map<Integer, Ownership> ownerships = new TreeMap<>();
     private final Map<Integer, LogHistory> histories = new TreeMap<>();
     private final Map<Integer, TestOwner> latestOwners = new TreeMap<>();
+    private final JournalLoadTable loadTable = new JournalLoadTable();
     private ClusterView view;
 
     /** One machine. {@code process} and the fields after it belong to its latest incarnation. */
@@ -107,6 +109,23 @@ final class TestCluster {
         world.runFor(Duration.ofMillis(50));
     }
 
+    /** From now on, the owners learn the loads of the running nodes, each {@code interval} after it was sampled. */
+    void startLoadReports(Duration interval) {
+        reportLoads(world.startProcess("loads").createEventLoop(), interval);
+    }
+
+    private void reportLoads(EventLoop loop, Duration interval) {
+        List<JournalLoad> loads = nodes.stream()
+                .filter(node -> node.process.isRunning())
+                .map(node -> node.replica.getLoad())
+                .filter(load -> load.capacityBytes() > 0)
+                .toList();
+        loop.schedule(interval.toNanos(), () -> {
+            loadTable.setLoads(loads, loop.getNanos());
+            reportLoads(loop, interval);
+        });
+    }
+
     Node addNode() {
         var node = new Node();
         nodes.add(node);
@@ -124,7 +143,7 @@ final class TestCluster {
         long epoch = controller.grantEpoch(containerId);
         ownerships.put(containerId, new Ownership(containerId, epoch, nodeId, node.info.incarnation()));
         publishView();
-        var factory = new ReplicatedLogFactory(node.info, config, node.process.getServiceRegistry());
+        var factory = new ReplicatedLogFactory(node.info, config, node.process.getServiceRegistry(), loadTable);
         LogHistory history = histories.computeIfAbsent(containerId, key -> new LogHistory());
         owners.removeIf(owner -> owner.closed || !owner.process.isAlive());
         owners.add(new TestOwner(node.process, factory, containerId, epoch, view, history));

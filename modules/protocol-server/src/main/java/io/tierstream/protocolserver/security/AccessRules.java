@@ -122,6 +122,7 @@ public final class AccessRules {
             ControllerMessage.SavePosition.class,
             ControllerMessage.PositionSaved.class,
             ControllerMessage.LeaderRaftAddress.class,
+            ControllerMessage.JournalLoads.class,
             ControllerMessage.Heartbeat.class,
             ControllerMessage.View.class,
             ControllerMessage.ClusterStatus.class,

@@ -6,6 +6,7 @@ import io.tierstream.protocol.model.ClusterView;
 import io.tierstream.protocol.model.ContainerStatus;
 import io.tierstream.protocol.model.DeclaredColumn;
 import io.tierstream.protocol.model.Extent;
+import io.tierstream.protocol.model.JournalLoad;
 import io.tierstream.protocol.model.NodeInfo;
 import io.tierstream.protocol.model.Priority;
 import io.tierstream.protocol.model.Problem;
@@ -56,6 +57,7 @@ public sealed interface ControllerMessage extends Message {
      * @param probations those that the node's voter knows of
      * @param unreachableNodeIds the live nodes to which the node's voter cannot connect
      * @param statePosition the latest that the node has received, also before a restart
+     * @param journalLoad null unless the node needs {@link JournalLoads}
      */
     @TypeId(101)
     record Heartbeat(
@@ -73,8 +75,14 @@ public sealed interface ControllerMessage extends Message {
             List<Probation> probations,
             List<Integer> unreachableNodeIds,
             @Nullable StatePosition statePosition,
-            FenceMessage.FenceReport fence)
+            FenceMessage.FenceReport fence,
+            @Since(value = 5, ignorable = true) @Nullable JournalLoad journalLoad)
             implements ControllerMessage {}
+
+    /** The journals that are in service. The leader sends it in reply to some heartbeats that have a {@code journalLoad}. */
+    @TypeId(1490)
+    @Since(5)
+    record JournalLoads(List<JournalLoad> loads) implements ControllerMessage {}
 
     /**
      * How far the controller's state has come. The leader sends it in reply to a heartbeat with an earlier one.

@@ -1,6 +1,7 @@
 package io.tierstream.protocol.message;
 
 import io.netty.buffer.ByteBuf;
+import io.tierstream.protocol.schema.Since;
 import io.tierstream.protocol.schema.TypeId;
 import java.util.List;
 
@@ -139,9 +140,19 @@ public sealed interface JournalMessage extends Message {
      * Stores copies of entries. The result is {@code Success} once they are durable, or {@code THROTTLED}.
      *
      * @param recovery true for recovery, which may use the replica's reserve; false for repair
+     * @param surplus true if the entries still have all their copies, some on nodes that may return or are draining. The replica
+     *     then keeps the space of high-priority appends free.
      */
     @TypeId(48)
-    record WriteEntries(Origin origin, boolean recovery, Entries entries) implements JournalMessage {
+    record WriteEntries(
+            Origin origin,
+            boolean recovery,
+            Entries entries,
+            @Since(value = 5, ignorable = true) boolean surplus) implements JournalMessage {
+        public WriteEntries(Origin origin, boolean recovery, Entries entries) {
+            this(origin, recovery, entries, false);
+        }
+
         @Override
         public void release() {
             entries.release();
