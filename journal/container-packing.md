@@ -68,7 +68,7 @@ spare time. With a limit of 75%, a third container was activated at 800,000 even
 A container that was added for CPU is still emptied only when the loops' sum fits in fewer, which overestimates what they need.
 
 **The price** is less headroom for a burst. When `--payload alternating` changes its shape, values arrive unpacked until a new dictionary is offered, and the one container compresses whole
-entries. At 400,000 events/s, the 5 s around a change had a p99 of 76 and 92 ms, against 12 to 14 between them.
+entries. At 400,000 events/s, the 5 s around a change had a p99 of 76 and 92 ms, against 12 to 14 between them. See [shape-changes.md](shape-changes.md).
 
 ## Packing the whole cluster, within a second
 

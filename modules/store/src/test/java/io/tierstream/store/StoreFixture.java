@@ -48,6 +48,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,6 +110,11 @@ abstract class StoreFixture {
         return node.getServiceRegistry();
     }
 
+    /** Called during construction. */
+    Executor createLookupExecutor() {
+        return node.getWorkers();
+    }
+
     ObjectStore createBucketClient() {
         return bucket.createClient(node);
     }
@@ -131,7 +137,7 @@ abstract class StoreFixture {
                 journal,
                 new OwnedBucket(),
                 node.getWorkers(),
-                node.getWorkers());
+                createLookupExecutor());
     }
 
     /** A bucket whose owner record always names this cluster. */

@@ -45,6 +45,7 @@ final class ValuePacker {
         if (offer.streamId() == streamId && offer.timeMicros() > dictionaryTimeMicros) {
             dictionaryTimeMicros = offer.timeMicros();
             dictionary = recentDictionaries.internDictionary(offer.dictionary());
+            backoff.recordAttempt(true); // The failures were those of the previous dictionary.
         }
     }
 }

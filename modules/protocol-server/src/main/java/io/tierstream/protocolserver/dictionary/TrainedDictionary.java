@@ -41,9 +41,7 @@ public record TrainedDictionary(Bytes content, double cost, int sampleCount) {
      */
     public static @Nullable TrainedDictionary chooseDictionary(
             @Nullable TrainedDictionary current, List<byte[]> samples) {
-        if (current != null
-                && samples.size() < 2 * current.sampleCount
-                && measureCost(current.content, samples) <= current.cost * SIGNIFICANT_FACTOR) {
+        if (current != null && samples.size() < 2 * current.sampleCount && current.suitsSamples(samples)) {
             return current;
         }
         double joinedFraction = measureJoinedFraction(samples);
@@ -77,9 +75,41 @@ public record TrainedDictionary(Bytes content, double cost, int sampleCount) {
         return best;
     }
 
+    /**
+     * Like {@link #chooseDictionary}, in about 3 ms for 32 JSON values: it takes any useful templates that are better than
+     * {@code current}. The next call of that method compares them with the alternatives.
+     */
+    public static @Nullable TrainedDictionary chooseInterimDictionary(TrainedDictionary current, List<byte[]> samples) {
+        if (current.suitsSamples(samples)) {
+            return current;
+        }
+        List<byte[]> tests = samples.subList(0, samples.size() / TEST_SAMPLE_DIVISOR);
+        Bytes templates = TemplateTrainer.trainTemplates(
+                samples.subList(tests.size(), samples.size()), PackedValue.MAX_DICTIONARY_BYTES);
+        if (templates != null) {
+            double cost = measureCost(templates, tests);
+            if (cost
+                    <= Math.min(
+                            PackedValue.MAX_USEFUL_FRACTION,
+                            measureCost(current.content, tests) / SIGNIFICANT_FACTOR)) {
+                return new TrainedDictionary(templates, cost, 0);
+            }
+        }
+        return chooseDictionary(current, samples);
+    }
+
     /** Returns a writer's untrusted dictionary, which {@link #chooseDictionary} keeps unless it trains a better one. */
     public static TrainedDictionary adoptDictionary(Bytes content) {
         return new TrainedDictionary(content, 0, 0);
+    }
+
+    /** Returns whether this dictionary packs {@code samples} significantly better than the untrusted {@code other}. */
+    public boolean isBetterThan(Bytes other, List<byte[]> samples) {
+        return measureCost(content, samples) * SIGNIFICANT_FACTOR < measureCost(other, samples);
+    }
+
+    private boolean suitsSamples(List<byte[]> samples) {
+        return measureCost(content, samples) <= cost * SIGNIFICANT_FACTOR;
     }
 
     private static double measureJoinedFraction(List<byte[]> samples) {

@@ -43,6 +43,7 @@ public final class AppendService {
             SteadyRates steadyRates,
             BacklogMemory backlogMemory,
             Executor workers,
+            Executor urgentExecutor,
             LongConsumer hourListener) {
         this.context = context;
         this.connectionStarter = new ConnectionStarter(context.loop());
@@ -59,7 +60,7 @@ public final class AppendService {
                 new ThrottleNotifier(context, throttle, loadMeter),
                 loadMeter,
                 new DictionaryTable(),
-                new DictionaryTrainer(context, workers),
+                new DictionaryTrainer(context, workers, urgentExecutor),
                 new KeyScanner());
     }
 

@@ -145,7 +145,14 @@ final class ContainerServices {
         this.throttleMonitor = new ThrottleMonitor(context, containerId);
         this.tierer = new Tierer(context, target, catalog);
         this.appendService = new AppendService(
-                context, loadMeter, writerMemory, steadyRates, backlogMemory, target.workers(), tierer::startHour);
+                context,
+                loadMeter,
+                writerMemory,
+                steadyRates,
+                backlogMemory,
+                target.workers(),
+                lookupExecutor,
+                tierer::startHour);
         this.partitionAppender = new PartitionAppender(context, appendService);
         this.readService = new ReadService(context, catalog, subscriptionLimit);
         this.latestService = new LatestService(context, catalog, lookupExecutor);
