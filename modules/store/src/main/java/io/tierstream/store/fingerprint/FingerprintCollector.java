@@ -1,6 +1,7 @@
 package io.tierstream.store.fingerprint;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierstream.protocol.codec.Varints;
@@ -17,7 +18,6 @@ import io.tierstream.store.state.Segment;
 import io.tierstream.store.state.Window;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -55,49 +55,83 @@ final class FingerprintCollector {
         }
     }
 
-    /** Borrows {@code entries}, which are uncompressed. */
-    List<CollectedGroup> collectGroups(List<ByteBuf> entries) {
-        for (ByteBuf entry : entries) {
-            LoggedSequences.visitBlocks(entry, this::addBlock);
+    /**
+     * Borrows {@code entries}, which are uncompressed. The fingerprints stay off the heap until all are computed. That takes longer than
+     * two young collections on a busy node, so they would fill the old generation (see {@code journal/kafka-latency.md}).
+     */
+    List<CollectedGroup> collectGroups(ByteBufAllocator allocator, List<ByteBuf> entries) {
+        ByteBuf runs = allocator.directBuffer();
+        try {
+            for (ByteBuf entry : entries) {
+                LoggedSequences.visitBlocks(
+                        entry,
+                        (writerId, plainEntry, blockIndex, sequences) ->
+                                addBlock(writerId, plainEntry, blockIndex, sequences, runs));
+            }
+            List<ByteBuf> eventsByGroup =
+                    groups.stream().map(GroupBuilder::startEvents).toList();
+            while (runs.isReadable()) {
+                eventsByGroup.get(runs.readInt()).writeBytes(runs, runs.readInt());
+            }
+            return groups.stream()
+                    .map(group -> group.createGroup(eventsByGroup.get(group.groupIndex)))
+                    .toList();
+        } finally {
+            runs.release();
         }
-        return groups.stream().map(GroupBuilder::createGroup).toList();
     }
 
-    private void addBlock(String writerId, ByteBuf entry, int blockIndex, long[] sequences) {
+    /** Appends a run to {@code runs} for each group that gets events: the group's index, the run's length and the encoded events. */
+    private void addBlock(String writerId, ByteBuf entry, int blockIndex, long[] sequences, ByteBuf runs) {
         var key = new GroupKey(writerId, EventBlock.getSegmentId(entry, blockIndex));
         KeyRouter router = routingBySegmentId.get(key.segmentId).router;
         ByteBuffer block = entry.nioBuffer(blockIndex, EventBlock.getLength(entry, blockIndex))
                 .slice();
         GroupBuilder group = openGroups.get(key);
         int recordOffset = EventBlock.getRecordsIndex(0);
-        for (long sequence : sequences) {
-            if (group == null || group.fingerprints.size() == MAX_GROUP_EVENTS) {
-                group = new GroupBuilder(key);
+        for (int eventIndex = 0; eventIndex < sequences.length; ) {
+            if (group == null || group.eventCount == MAX_GROUP_EVENTS) {
+                group = new GroupBuilder(key, groups.size(), sequences[eventIndex]);
                 openGroups.put(key, group);
                 groups.add(group);
             }
-            scanner.loadKey(router, entry, blockIndex + recordOffset);
-            group.addEvent(sequence, fingerprinter.computeFingerprint(sequence, block, recordOffset));
-            recordOffset += EventRecord.getLength(entry, blockIndex + recordOffset);
+            int startIndex = runs.writeInt(group.groupIndex).writeInt(0).writerIndex();
+            for (; eventIndex < sequences.length && group.eventCount < MAX_GROUP_EVENTS; eventIndex++) {
+                long sequence = sequences[eventIndex];
+                scanner.loadKey(router, entry, blockIndex + recordOffset);
+                group.addEvent(sequence, fingerprinter.computeFingerprint(sequence, block, recordOffset), runs);
+                recordOffset += EventRecord.getLength(entry, blockIndex + recordOffset);
+            }
+            int runBytes = runs.writerIndex() - startIndex;
+            runs.setInt(startIndex - Integer.BYTES, runBytes);
+            group.runBytes += runBytes;
         }
     }
 
     private final class GroupBuilder {
         private final GroupKey key;
-        private final LongArrayList fingerprints = new LongArrayList(1);
-        private final LongArrayList sequences = new LongArrayList(1);
+        private final int groupIndex;
+        private final long firstSequence;
+        private int eventCount;
+        private int runBytes;
         private @Nullable KeyRange range;
+        private long previousSequence;
         private long minSequence = Long.MAX_VALUE;
         private long maxSequence;
 
-        GroupBuilder(GroupKey key) {
+        GroupBuilder(GroupKey key, int groupIndex, long firstSequence) {
             this.key = key;
+            this.groupIndex = groupIndex;
+            this.firstSequence = firstSequence;
         }
 
-        /** Adds the event whose key is loaded in the scanner. */
-        void addEvent(long sequence, long fingerprint) {
-            fingerprints.add(fingerprint);
-            sequences.add(sequence);
+        /** Adds the event whose key is loaded in the scanner. The first one's sequence is relative to the least, which is not known yet. */
+        void addEvent(long sequence, long fingerprint, ByteBuf runs) {
+            if (eventCount++ > 0) {
+                Varints.writeSigned(sequence - previousSequence, runs);
+            }
+            runs.writeLong(fingerprint);
+            previousSequence = sequence;
             minSequence = Math.min(minSequence, sequence);
             maxSequence = Math.max(maxSequence, sequence);
             if (range == null || !scanner.isKeyIn(range)) {
@@ -106,18 +140,19 @@ final class FingerprintCollector {
             }
         }
 
-        CollectedGroup createGroup() {
-            ByteBuf encoded = Unpooled.buffer(fingerprints.size() * (Long.BYTES + 2));
-            for (int index = 0; index < fingerprints.size(); index++) {
-                long previousSequence = index == 0 ? minSequence : sequences.getLong(index - 1);
-                Varints.writeSigned(sequences.getLong(index) - previousSequence, encoded);
-                encoded.writeLong(fingerprints.getLong(index));
-            }
+        /** Returns a heap buffer with the first sequence, which the runs complete. */
+        ByteBuf startEvents() {
+            ByteBuf events = Unpooled.buffer(1 + runBytes);
+            Varints.writeSigned(firstSequence - minSequence, events);
+            return events;
+        }
+
+        CollectedGroup createGroup(ByteBuf events) {
             return new CollectedGroup(
                     routingBySegmentId.get(key.segmentId).streamId,
                     new FingerprintGroup(
                             key.writerId, key.segmentId, Objects.requireNonNull(range), minSequence, maxSequence),
-                    Bytes.wrap(ByteBufUtil.getBytes(encoded)));
+                    Bytes.wrap(ByteBufUtil.getBytes(events, 0, events.readableBytes(), false)));
         }
     }
 }

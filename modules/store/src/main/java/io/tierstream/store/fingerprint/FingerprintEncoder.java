@@ -1,7 +1,7 @@
 package io.tierstream.store.fingerprint;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufAllocator;
 import io.tierstream.protocol.codec.Checksums;
 import io.tierstream.store.fingerprint.FingerprintCollector.CollectedGroup;
 import io.tierstream.store.fingerprint.FingerprintPage.StoredGroup;
@@ -26,6 +26,9 @@ public final class FingerprintEncoder {
     /** The index has the length of every page. */
     private static final int MAX_PAGE_COUNT = 128;
 
+    /** Only sizes the buffer. */
+    private static final int TYPICAL_PAGE_BYTES_PER_GROUP = 128;
+
     private final FingerprintCollector collector;
     private final String objectKey;
 
@@ -38,12 +41,14 @@ public final class FingerprintEncoder {
     }
 
     /** Borrows all entries of the window. Returns null if none of their events has a fingerprint. */
-    public @Nullable EncodedObject encodeObject(List<ByteBuf> entries) {
-        List<CollectedGroup> groups = collector.collectGroups(entries);
+    public @Nullable EncodedObject encodeObject(ByteBufAllocator allocator, List<ByteBuf> entries) {
+        List<CollectedGroup> groups = collector.collectGroups(allocator, entries);
         if (groups.isEmpty()) {
             return null;
         }
-        ByteBuf content = Unpooled.buffer();
+        ByteBuf content = allocator.directBuffer(groups.stream()
+                .mapToInt(collected -> collected.events().getLength() + TYPICAL_PAGE_BYTES_PER_GROUP)
+                .sum());
         List<WindowFingerprints> streams = new ArrayList<>();
         groups.stream()
                 .sorted(Comparator.comparing(collected -> collected.group().writerId()))

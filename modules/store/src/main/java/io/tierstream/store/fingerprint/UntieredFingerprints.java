@@ -95,9 +95,9 @@ final class UntieredFingerprints {
     }
 
     /** Releases {@code entries}. */
-    private static Part createPart(FingerprintCollector collector, List<ByteBuf> entries) {
+    private Part createPart(FingerprintCollector collector, List<ByteBuf> entries) {
         try {
-            List<CollectedGroup> groups = collector.collectGroups(entries);
+            List<CollectedGroup> groups = collector.collectGroups(context.loop().getAllocator(), entries);
             return new Part(
                     entries.size(),
                     groups.stream()

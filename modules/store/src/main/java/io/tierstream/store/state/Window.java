@@ -89,6 +89,10 @@ public final class Window {
         return byteCount + maxBlockCount * EventBlock.HEADER_BYTES;
     }
 
+    public long getMaxBlockCount() {
+        return maxBlockCount;
+    }
+
     public long getMinAppendTimeMicros() {
         return minAppendTimeMicros;
     }

@@ -44,6 +44,9 @@ final class ChunkEncoder {
     /** A block often has one event. A segment with more events has larger blocks, or several slices. */
     private static final int MAX_EXPECTED_BLOCKS = 16 << 10;
 
+    /** Lets most segments have shorter blocks than the window's mean, without a copy of their arrays. */
+    private static final double EXPECTED_BLOCKS_FACTOR = 1.5;
+
     /** A batch ends when its declared columns have this much metadata. */
     private static final long FULL_BATCH_METADATA_BYTES = 16 << 20;
 
@@ -58,7 +61,8 @@ final class ChunkEncoder {
     /** An encoded chunk, whose content the receiver owns. */
     record Chunk(String objectKey, ByteBuf content, List<SegmentSlice> slices) {}
 
-    private record SegmentSlices(String objectKey, StreamInfo stream, int eventCount, List<SliceInput> inputs) {}
+    private record SegmentSlices(
+            String objectKey, StreamInfo stream, int expectedBlockCount, List<SliceInput> inputs) {}
 
     private record PlannedChunk(String objectKey, StreamConfig config, List<SliceInput> inputs) {}
 
@@ -69,6 +73,11 @@ final class ChunkEncoder {
         for (Run run : runs) {
             bytesByStream.merge(run.getSegment().getStream().streamId(), run.getByteCount(), Long::sum);
         }
+        long eventCount = runs.stream()
+                .mapToLong(run -> run.getEndOffset() - run.getFirstOffset())
+                .sum();
+        double blocksPerEvent =
+                Math.min(EXPECTED_BLOCKS_FACTOR * window.getMaxBlockCount() / Math.max(eventCount, 1), 1);
         long smallBytes = sliceBytes / SMALL_STREAMS_PER_SLICE;
         boolean shared = bytesByStream.values().stream()
                         .filter(bytes -> bytes < smallBytes)
@@ -85,7 +94,7 @@ final class ChunkEncoder {
                     new SegmentSlices(
                             objectKey,
                             stream,
-                            Math.toIntExact(run.getEndOffset() - run.getFirstOffset()),
+                            (int) Math.ceil(blocksPerEvent * (run.getEndOffset() - run.getFirstOffset())),
                             new ArrayList<>()));
         }
     }
@@ -146,7 +155,7 @@ final class ChunkEncoder {
             slices.inputs.add(new SliceInput(
                     slices.stream.name(),
                     segmentId,
-                    slices.inputs.isEmpty() ? Math.clamp(slices.eventCount, 1, MAX_EXPECTED_BLOCKS) : 1));
+                    slices.inputs.isEmpty() ? Math.clamp(slices.expectedBlockCount, 1, MAX_EXPECTED_BLOCKS) : 1));
         }
         return slices.inputs.getLast();
     }

@@ -189,8 +189,9 @@ final class WindowUpload {
         EventLoop loop = context.loop();
         target.workers().execute(() -> {
             try {
-                EncodedObject fingerprintObject =
-                        fingerprintEncoder == null ? null : fingerprintEncoder.encodeObject(workerEntries);
+                EncodedObject fingerprintObject = fingerprintEncoder == null
+                        ? null
+                        : fingerprintEncoder.encodeObject(loop.getAllocator(), workerEntries);
                 List<Chunk> chunks = workerEncoder.encodeChunks(loop.getAllocator(), workerEntries);
                 List<ByteBuf> retainedEntries = workerEncoder.hasNextBatch()
                         ? workerEntries.stream().map(ByteBuf::retain).toList()
