@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import java.io.IOException;
 import javax.net.ssl.SSLException;
@@ -77,6 +78,16 @@ final class ChannelInput extends ChannelInboundHandlerAdapter {
         } finally {
             buffer.release();
         }
+    }
+
+    /** Only an accepted socket allows a half closure. Thousands may end at once, so the loop closes a few in each iteration. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent && context.executor() instanceof LoopExecutor executor) {
+            ChannelHandlerContext first = context.pipeline().firstContext();
+            executor.submitSocketTask(first::close); // Bypasses the TLS handler, which would wait for its output.
+        }
+        context.fireUserEventTriggered(event);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.tierstream.protocol.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.TierstreamException;
@@ -116,7 +117,7 @@ final class Handshake implements ChannelInput.Receiver {
                     boolean channelOpen = channel.isOpen();
                     binding.getLoop()
                             .getExecutor()
-                            .submitAdoption(() -> startConnection(binding, peerKind, preamble, channelOpen));
+                            .submitSocketTask(() -> startConnection(binding, peerKind, preamble, channelOpen));
                 }));
     }
 
@@ -126,6 +127,7 @@ final class Handshake implements ChannelInput.Receiver {
         connection.agreeOnVersion(preamble);
         binding.acceptConnection(connection);
         if (channelOpen) {
+            channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
             connection.adoptChannel(channel);
         }
         connection.onRead(input); // The socket is not read before this task ends.

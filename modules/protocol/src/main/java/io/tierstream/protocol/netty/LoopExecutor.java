@@ -25,11 +25,11 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
     /** A short command ends before this, and so never loads the management classes. */
     private static final long FIRST_SAMPLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** An accepted socket costs its loop about 50 µs before its service can pause it. Thousands may arrive at once. */
-    static final int MAX_ADOPTIONS_PER_ITERATION = 16;
+    /** Taking over or closing a socket costs its loop tens of microseconds, and thousands may arrive or end at once. */
+    static final int MAX_SOCKET_TASKS_PER_ITERATION = 16;
 
     private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
-    private final Queue<Runnable> adoptionTasks = PlatformDependent.newMpscQueue();
+    private final Queue<Runnable> socketTasks = PlatformDependent.newMpscQueue();
     private final Queue<Runnable> flushTasks = new ArrayDeque<>();
     private final Consumer<Throwable> fatalErrorHandler;
     private final PollModerator moderator = new PollModerator(System.nanoTime(), new CpuMeter()::getCpuPercent);
@@ -67,9 +67,9 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
         addTask(tasks, task);
     }
 
-    /** Queues a task that takes over an accepted socket, from any thread. An iteration runs only a few of them. */
-    void submitAdoption(Runnable task) {
-        addTask(adoptionTasks, task);
+    /** Queues a task that takes over or closes an accepted socket, from any thread. An iteration runs only a few of them. */
+    void submitSocketTask(Runnable task) {
+        addTask(socketTasks, task);
     }
 
     private void addTask(Queue<Runnable> queue, Runnable task) {
@@ -120,7 +120,7 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
 
     @Override
     protected boolean hasTasks() {
-        return super.hasTasks() || !tasks.isEmpty() || !adoptionTasks.isEmpty() || !flushTasks.isEmpty();
+        return super.hasTasks() || !tasks.isEmpty() || !socketTasks.isEmpty() || !flushTasks.isEmpty();
     }
 
     @Override
@@ -133,7 +133,7 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
         }
         int eventCount = super.runIo();
         moderator.recordPoll(eventCount, System.nanoTime());
-        runTasks(adoptionTasks, MAX_ADOPTIONS_PER_ITERATION);
+        runTasks(socketTasks, MAX_SOCKET_TASKS_PER_ITERATION);
         runTasks(tasks, Integer.MAX_VALUE);
         runAllTasks();
         for (Runnable flushTask = flushTasks.poll(); flushTask != null; flushTask = flushTasks.poll()) {

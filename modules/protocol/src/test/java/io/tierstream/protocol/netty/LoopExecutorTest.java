@@ -19,15 +19,15 @@ class LoopExecutorTest {
             LoopExecutor executor = ((NettyEventLoop) runtime.createLoop("service")).getExecutor();
 
             executor.submitTask(() -> {
-                executor.submitAdoption(() -> executor.submitFlush(() -> countAtFlush.complete(adoptedCount.get())));
+                executor.submitSocketTask(() -> executor.submitFlush(() -> countAtFlush.complete(adoptedCount.get())));
                 for (int index = 0; index < ADOPTION_COUNT; index++) {
-                    executor.submitAdoption(adoptedCount::incrementAndGet);
+                    executor.submitSocketTask(adoptedCount::incrementAndGet);
                 }
-                executor.submitAdoption(() -> finalCount.complete(adoptedCount.get()));
+                executor.submitSocketTask(() -> finalCount.complete(adoptedCount.get()));
             });
 
             assertThat(finalCount.get(1, TimeUnit.MINUTES)).isEqualTo(ADOPTION_COUNT);
-            assertThat(countAtFlush.get(1, TimeUnit.MINUTES)).isLessThan(LoopExecutor.MAX_ADOPTIONS_PER_ITERATION);
+            assertThat(countAtFlush.get(1, TimeUnit.MINUTES)).isLessThan(LoopExecutor.MAX_SOCKET_TASKS_PER_ITERATION);
         }
     }
 }
