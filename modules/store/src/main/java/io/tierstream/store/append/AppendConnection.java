@@ -19,6 +19,7 @@ import io.tierstream.protocol.message.AppendMessage.ReportAppendTimes;
 import io.tierstream.protocol.message.AppendMessage.SegmentReady;
 import io.tierstream.protocol.message.AppendMessage.SetDictionary;
 import io.tierstream.protocol.message.AppendMessage.WriterThrottled;
+import io.tierstream.protocol.message.Message;
 import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.model.AppendTimes;
 import io.tierstream.protocol.model.Bytes;
@@ -37,6 +38,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The append side of one client connection: its writer handles, and the results that wait for a commit. Requests whose
@@ -63,6 +65,8 @@ public final class AppendConnection implements InputGate.Input {
     private long answeredBatchCount;
     private int meterWindowNumber;
 
+    private long streamId = InputGate.NO_STREAM_ID;
+    private @Nullable Runnable resumeTask;
     private boolean closed;
     private long pauseChangeNanos;
 
@@ -122,6 +126,24 @@ public final class AppendConnection implements InputGate.Input {
         }
     }
 
+    /**
+     * Returns whether {@code message} must wait for its turn. The caller then holds it and all later ones until {@code task} runs,
+     * which must resume the connection's input.
+     */
+    public boolean tryPostponeMessage(Message message, Runnable task) {
+        if (message instanceof Append(ByteBuf payload)
+                && service.getInputGate().tryPostponeRequest(this, streamId, payload.readableBytes())) {
+            resumeTask = task;
+            return true;
+        }
+        return false;
+    }
+
+    @Override
+    public void setStreamId(long newStreamId) {
+        streamId = newStreamId;
+    }
+
     public void close() {
         closed = true;
         service.removeConnection(this);
@@ -178,7 +200,12 @@ public final class AppendConnection implements InputGate.Input {
 
     @Override
     public void setReadPaused(boolean paused) {
-        connection.setReadPaused(paused);
+        if (resumeTask == null) {
+            connection.setReadPaused(paused);
+        } else {
+            service.getInputGate().finishPostponement(this, resumeTask);
+            resumeTask = null;
+        }
         long nowNanos = service.getNanos();
         pausedNanos = paused ? 0 : nowNanos - pauseChangeNanos;
         pauseChangeNanos = nowNanos;

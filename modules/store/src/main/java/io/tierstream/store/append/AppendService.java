@@ -77,6 +77,10 @@ public final class AppendService {
         return connectionStarter;
     }
 
+    InputGate getInputGate() {
+        return gate;
+    }
+
     public void setQuotaShares(List<QuotaShare> shares) {
         throttle.setQuotaShares(shares);
     }

@@ -33,6 +33,7 @@ final class ClientConnection implements ConnectionHandler, StreamResolver {
     private final String clusterId;
     private final Consumer<ClientConnection> closeCallback;
     private final Deque<Message> heldMessages = new ArrayDeque<>(0);
+    private final Runnable resumeTask = this::handlePostponedMessage;
     private @Nullable ContainerServices services;
     private @Nullable AppendConnection appendConnection;
     private @Nullable ReadCursor readCursor;
@@ -97,6 +98,9 @@ final class ClientConnection implements ConnectionHandler, StreamResolver {
         if (target == null || awaitingTurn) {
             heldMessages.addLast(message);
             connection.setReadPaused(true);
+        } else if (appendConnection != null && appendConnection.tryPostponeMessage(message, resumeTask)) {
+            awaitingTurn = true;
+            heldMessages.addFirst(message);
         } else if (!ContainerServices.isBulkWork(message)) {
             handleMessage(target, message);
         } else if (target.getBulkTasks().isIdle()) {
@@ -118,6 +122,15 @@ final class ClientConnection implements ConnectionHandler, StreamResolver {
                 dispatchHeldMessages();
             }
         });
+    }
+
+    private void handlePostponedMessage() {
+        awaitingTurn = false;
+        if (!closed) {
+            connection.setReadPaused(false);
+            handleMessage(Objects.requireNonNull(services), heldMessages.removeFirst());
+            dispatchHeldMessages();
+        }
     }
 
     private void dispatchHeldMessages() {

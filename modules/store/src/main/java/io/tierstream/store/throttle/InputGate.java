@@ -5,7 +5,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,8 +20,13 @@ import java.util.concurrent.TimeUnit;
  * Paused connections {@linkplain TurnQueue take turns}, and while a stream has any, its other large requests join them.
  * All do while new connections wait for their start, which long iterations would postpone. A connection's first request is read
  * before it can be paused, so no connection starts while a window of those that exceeded a limit is uncommitted.
+ *
+ * <p>Connections that had nothing to send in their turns may later all send at once. Their requests are
+ * {@linkplain #tryPostponeRequest postponed}, within the memory that they would otherwise take in the log.
  */
 public final class InputGate {
+    public static final long NO_STREAM_ID = -1;
+
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final double STEADY_HORIZON_SECONDS = 0.04;
 
@@ -48,7 +55,14 @@ public final class InputGate {
     private final TurnQueue turns;
     private final ConnectionStarter starter;
 
+    private final Map<Input, Postponement> postponements = new HashMap<>();
+
+    private long postponedBytes;
     private long firstRequestBytes;
+
+    /** The stream of the latest first request that exceeded a limit. */
+    private long connectingStreamId = NO_STREAM_ID;
+
     private long intervalStartNanos;
     private long cpuLimitEndNanos;
     private long measurementEndNanos;
@@ -66,7 +80,12 @@ public final class InputGate {
         default boolean isAnswered() {
             return true;
         }
+
+        /** Notes the stream of the latest request, which the next one probably has too. */
+        default void setStreamId(long streamId) {}
     }
+
+    private record Postponement(long byteCount, long firstRequestBytes) {}
 
     /** One stream's recent appends. */
     private final class Flow extends TurnQueue.Lane {
@@ -127,14 +146,14 @@ public final class InputGate {
      */
     public void recordRequest(Input input, long streamId, long logBytes, long plainBytes, long nowNanos) {
         Flow flow = chargeFlow(streamId, logBytes);
+        input.setStreamId(streamId);
         boolean large = plainBytes >= largeRequestBytes;
         boolean excessive = large && isOverLimit(flow, flow.uncommittedBytes, nowNanos);
         if (excessive && logBytes > 0 && !input.isAnswered()) {
             charges.getLast().firstRequestBytes += logBytes;
             firstRequestBytes += logBytes;
-            if (firstRequestBytes > window.getBytes()) {
-                starter.setSuspended(true);
-            }
+            connectingStreamId = streamId;
+            updateStarter();
         }
         if (excessive || (large && (flow.hasPauses() || starter.hasWaitingConnections()))) {
             window.recordRequest(logBytes);
@@ -145,7 +164,58 @@ public final class InputGate {
         }
     }
 
+    /**
+     * Pauses a connection before a large request if its stream has twice its limit, and returns whether it did. The caller then
+     * holds the request until the pause ends, and calls {@link #finishPostponement}.
+     *
+     * @param streamId that of the connection's previous request, or {@link #NO_STREAM_ID}
+     */
+    public boolean tryPostponeRequest(Input input, long streamId, int requestBytes) {
+        if (turns.isEmpty() || requestBytes < largeRequestBytes || turns.isPaused(input)) {
+            return false;
+        }
+        boolean first = streamId == NO_STREAM_ID;
+        Flow flow = flowsByStream.get(first ? connectingStreamId : streamId);
+        // The same read may bring the rest of the writer's window.
+        long byteCount = first ? requestBytes : Math.max(requestBytes, TurnQueue.MIN_BACKLOG_BYTES);
+        if (flow == null
+                || !isOverLimit(flow, flow.uncommittedBytes / 2, context.loop().getNanos())
+                || postponedBytes + byteCount + context.writer().getUncommittedBytes()
+                        > context.budget().getMaxUncommittedBytes()) {
+            return false;
+        }
+        var postponement = new Postponement(byteCount, first ? byteCount : 0);
+        postponements.put(input, postponement);
+        postponedBytes += byteCount;
+        firstRequestBytes += postponement.firstRequestBytes;
+        updateStarter();
+        turns.pauseInput(input, flow, byteCount, byteCount, false);
+        return true;
+    }
+
+    /** Runs {@code task} before the next round of turns. */
+    public void finishPostponement(Input input, Runnable task) {
+        context.loop().execute(() -> {
+            releasePostponement(input);
+            task.run();
+        });
+    }
+
+    private void releasePostponement(Input input) {
+        Postponement postponement = postponements.remove(input);
+        if (postponement != null) {
+            postponedBytes -= postponement.byteCount;
+            firstRequestBytes -= postponement.firstRequestBytes;
+            updateStarter();
+        }
+    }
+
+    private void updateStarter() {
+        starter.setSuspended(firstRequestBytes > window.getBytes());
+    }
+
     public void removeInput(Input input) {
+        releasePostponement(input);
         turns.removeInput(input);
     }
 
@@ -165,7 +235,7 @@ public final class InputGate {
             finishInterval(nowNanos);
         }
         turns.onCommitted(nowNanos);
-        starter.setSuspended(firstRequestBytes > window.getBytes());
+        updateStarter();
     }
 
     private Flow chargeFlow(long streamId, long byteCount) {

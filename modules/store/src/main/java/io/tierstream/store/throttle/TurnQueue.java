@@ -25,7 +25,7 @@ final class TurnQueue {
     private static final int MAX_NOTICES_PER_CALL = 32;
 
     /** What a writer with a backlog has in flight at least, although it was paused after a part of that. */
-    private static final int MIN_BACKLOG_BYTES = BatchPolicy.computeWindowBytes(0);
+    static final int MIN_BACKLOG_BYTES = BatchPolicy.computeWindowBytes(0);
 
     /** Reading a connection costs about as much as this many bytes of events. */
     private static final int MIN_READ_BYTES = 16 << 10;
@@ -97,6 +97,14 @@ final class TurnQueue {
         }
         pause.logBytes += logBytes;
         pause.plainBytes += plainBytes;
+    }
+
+    boolean isEmpty() {
+        return pauses.isEmpty();
+    }
+
+    boolean isPaused(Input input) {
+        return pauses.containsKey(input);
     }
 
     void removeInput(Input input) {
