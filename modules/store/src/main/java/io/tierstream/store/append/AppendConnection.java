@@ -217,11 +217,6 @@ public final class AppendConnection implements InputGate.Input {
         sendResult(new PendingResult(0, service.getNanos(), answeredBatchCount, List.of(), List.of()));
     }
 
-    @Override
-    public boolean isAnswered() {
-        return answeredBatchCount > 0;
-    }
-
     /** A request that is read just after a pause may have waited for all of it. */
     private long estimateArrivalNanos() {
         long arrivalNanos = service.getArrivalNanos();

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Limits the rate at which a container starts to read new connections. Each may bring a backlog, which the {@link InputGate} sees
- * only once it has been read, so the gate also suspends the starts. Confined to the container's loop.
+ * only once it has been read. Confined to the container's loop.
  */
 public final class ConnectionStarter {
     private static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
@@ -18,7 +18,6 @@ public final class ConnectionStarter {
     private final EventLoop loop;
     private final Deque<Runnable> startTasks = new ArrayDeque<>();
     private int startedCount;
-    private boolean suspended;
 
     public ConnectionStarter(EventLoop loop) {
         this.loop = loop;
@@ -30,20 +29,12 @@ public final class ConnectionStarter {
         runAllowedTasks();
     }
 
-    /** Returns whether connections wait for nothing but the loop's next iterations. */
     boolean hasWaitingConnections() {
-        return !suspended && !startTasks.isEmpty();
-    }
-
-    void setSuspended(boolean newSuspended) {
-        if (suspended && !newSuspended) {
-            loop.execute(this::runAllowedTasks);
-        }
-        suspended = newSuspended;
+        return !startTasks.isEmpty();
     }
 
     private void runAllowedTasks() {
-        while (startedCount < STARTS_PER_INTERVAL && hasWaitingConnections()) {
+        while (startedCount < STARTS_PER_INTERVAL && !startTasks.isEmpty()) {
             if (startedCount++ == 0) {
                 loop.schedule(INTERVAL_NANOS, this::finishInterval);
             }

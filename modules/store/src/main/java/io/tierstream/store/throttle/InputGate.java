@@ -18,10 +18,9 @@ import java.util.concurrent.TimeUnit;
  * {@link CongestionWindow}, or what its {@linkplain SteadyRates steady rate} appends in {@link #STEADY_HORIZON_SECONDS} if that is
  * more. A stream that is alone on its node has no such limit. Beyond the container's own limit, any request pauses its connection.
  * Paused connections {@linkplain TurnQueue take turns}, and while a stream has any, its other large requests join them.
- * All do while new connections wait for their start, which long iterations would postpone. A connection's first request is read
- * before it can be paused, so no connection starts while a window of those that exceeded a limit is uncommitted.
+ * All do while new connections wait for their start, which long iterations would postpone.
  *
- * <p>Connections that had nothing to send in their turns may later all send at once. Their requests are
+ * <p>New connections, and those that had nothing to send in their turns, may all send at once. Their requests are
  * {@linkplain #tryPostponeRequest postponed}, within the memory that they would otherwise take in the log.
  */
 public final class InputGate {
@@ -55,13 +54,12 @@ public final class InputGate {
     private final TurnQueue turns;
     private final ConnectionStarter starter;
 
-    private final Map<Input, Postponement> postponements = new HashMap<>();
+    private final Map<Input, Long> postponedBytesByInput = new HashMap<>();
 
     private long postponedBytes;
-    private long firstRequestBytes;
 
-    /** The stream of the latest first request that exceeded a limit. */
-    private long connectingStreamId = NO_STREAM_ID;
+    /** The stream that last exceeded its limit, to which a new connection is assumed to append. */
+    private long surgingStreamId = NO_STREAM_ID;
 
     private long intervalStartNanos;
     private long cpuLimitEndNanos;
@@ -76,16 +74,9 @@ public final class InputGate {
         /** Tells the client that the container works, and that its requests wait for their turn. */
         void sendPauseNotice();
 
-        /** Returns whether any request has been answered. */
-        default boolean isAnswered() {
-            return true;
-        }
-
         /** Notes the stream of the latest request, which the next one probably has too. */
         default void setStreamId(long streamId) {}
     }
-
-    private record Postponement(long byteCount, long firstRequestBytes) {}
 
     /** One stream's recent appends. */
     private final class Flow extends TurnQueue.Lane {
@@ -114,7 +105,6 @@ public final class InputGate {
         final Flow flow;
         final long endIndex;
         long byteCount;
-        long firstRequestBytes;
 
         Charge(Flow flow, long endIndex) {
             this.flow = flow;
@@ -149,11 +139,8 @@ public final class InputGate {
         input.setStreamId(streamId);
         boolean large = plainBytes >= largeRequestBytes;
         boolean excessive = large && isOverLimit(flow, flow.uncommittedBytes, nowNanos);
-        if (excessive && logBytes > 0 && !input.isAnswered()) {
-            charges.getLast().firstRequestBytes += logBytes;
-            firstRequestBytes += logBytes;
-            connectingStreamId = streamId;
-            updateStarter();
+        if (excessive) {
+            surgingStreamId = streamId;
         }
         if (excessive || (large && (flow.hasPauses() || starter.hasWaitingConnections()))) {
             window.recordRequest(logBytes);
@@ -175,7 +162,7 @@ public final class InputGate {
             return false;
         }
         boolean first = streamId == NO_STREAM_ID;
-        Flow flow = flowsByStream.get(first ? connectingStreamId : streamId);
+        Flow flow = flowsByStream.get(first ? surgingStreamId : streamId);
         // The same read may bring the rest of the writer's window.
         long byteCount = first ? requestBytes : Math.max(requestBytes, TurnQueue.MIN_BACKLOG_BYTES);
         if (flow == null
@@ -184,11 +171,8 @@ public final class InputGate {
                         > context.budget().getMaxUncommittedBytes()) {
             return false;
         }
-        var postponement = new Postponement(byteCount, first ? byteCount : 0);
-        postponements.put(input, postponement);
+        postponedBytesByInput.put(input, byteCount);
         postponedBytes += byteCount;
-        firstRequestBytes += postponement.firstRequestBytes;
-        updateStarter();
         turns.pauseInput(input, flow, byteCount, byteCount, false);
         return true;
     }
@@ -202,16 +186,8 @@ public final class InputGate {
     }
 
     private void releasePostponement(Input input) {
-        Postponement postponement = postponements.remove(input);
-        if (postponement != null) {
-            postponedBytes -= postponement.byteCount;
-            firstRequestBytes -= postponement.firstRequestBytes;
-            updateStarter();
-        }
-    }
-
-    private void updateStarter() {
-        starter.setSuspended(firstRequestBytes > window.getBytes());
+        Long byteCount = postponedBytesByInput.remove(input);
+        postponedBytes -= byteCount == null ? 0 : byteCount;
     }
 
     public void removeInput(Input input) {
@@ -228,14 +204,12 @@ public final class InputGate {
         while (!charges.isEmpty() && charges.getFirst().endIndex <= committedIndex) {
             Charge charge = charges.removeFirst();
             charge.flow.uncommittedBytes -= charge.byteCount;
-            firstRequestBytes -= charge.firstRequestBytes;
         }
         long nowNanos = context.loop().getNanos();
         if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
             finishInterval(nowNanos);
         }
         turns.onCommitted(nowNanos);
-        updateStarter();
     }
 
     private Flow chargeFlow(long streamId, long byteCount) {
