@@ -26,7 +26,7 @@ final class LoopExecutor extends SingleThreadIoEventLoop {
     private static final long FIRST_SAMPLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Taking over or closing a socket costs its loop tens of microseconds, and thousands may arrive or end at once. */
-    static final int MAX_SOCKET_TASKS_PER_ITERATION = 16;
+    private static final int MAX_SOCKET_TASKS_PER_ITERATION = 16;
 
     private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
     private final Queue<Runnable> socketTasks = PlatformDependent.newMpscQueue();

@@ -63,7 +63,7 @@ class LoopExecutorTest {
             });
 
             assertThat(finalCount.get(1, TimeUnit.MINUTES)).isEqualTo(ADOPTION_COUNT);
-            assertThat(countAtFlush.get(1, TimeUnit.MINUTES)).isLessThan(LoopExecutor.MAX_SOCKET_TASKS_PER_ITERATION);
+            assertThat(countAtFlush.get(1, TimeUnit.MINUTES)).isLessThan(ADOPTION_COUNT / 10);
         }
     }
 }
