@@ -1,49 +1,17 @@
 package io.tierstream.journal.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+
 import io.tierstream.journal.JournalConfig;
 import io.tierstream.journal.replica.ReplicaFixture.Session;
-import io.tierstream.protocol.codec.Checksums;
-import io.tierstream.protocol.message.JournalMessage.AppendEntry;
 import io.tierstream.protocol.message.JournalMessage.Entries;
-import io.tierstream.protocol.message.JournalMessage.EntryInfo;
-import io.tierstream.protocol.message.JournalMessage.Fence;
 import io.tierstream.protocol.message.JournalMessage.IndexRange;
-import io.tierstream.protocol.message.JournalMessage.Inventory;
-import io.tierstream.protocol.message.JournalMessage.LogStart;
-import io.tierstream.protocol.message.JournalMessage.OpenSession;
 import io.tierstream.protocol.message.JournalMessage.Origin;
 import io.tierstream.protocol.message.JournalMessage.ReadEntries;
-import io.tierstream.protocol.message.JournalMessage.SessionStatus;
-import io.tierstream.protocol.message.JournalMessage.WriteEntries;
-import io.tierstream.protocol.message.Message.Failure;
 import io.tierstream.protocol.message.Message.Request;
 import io.tierstream.protocol.message.Message.Response;
-import io.tierstream.protocol.message.Message.Success;
-import io.tierstream.protocol.message.Message;
-import io.tierstream.protocol.model.Address;
-import io.tierstream.protocol.model.ClusterView;
-import io.tierstream.protocol.model.ErrorCode;
-import io.tierstream.protocol.model.NodeInfo;
-import io.tierstream.protocol.runtime.Connection;
-import io.tierstream.protocol.runtime.EventLoop;
-import io.tierstream.protocol.runtime.Service;
-import io.tierstream.protocolserver.runtime.Disk.FileInfo;
-import io.tierstream.testkit.Latency;
-import io.tierstream.testkit.RecordingHandler;
-import io.tierstream.testkit.SimulatedDisk;
-import io.tierstream.testkit.SimulatedProcess;
-import io.tierstream.testkit.SimulatedWorld;
 import java.time.Duration;
-import java.util.List;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.tierstream.protocol.message.JournalMessage.Entries;
 
 class ReadQueueTest {
     private static final int BACKLOG_ENTRY_COUNT = 10;
@@ -61,7 +29,8 @@ class ReadQueueTest {
 
         var origin = new Origin(fixture.clusterId, 1, 1, 1);
         for (int index = 0; index < BACKLOG_ENTRY_COUNT; index++) {
-            backlog.connection.send(new Request(index, new ReadEntries(origin, 1, new IndexRange(index, index + 1), 1)));
+            backlog.connection.send(
+                    new Request(index, new ReadEntries(origin, 1, new IndexRange(index, index + 1), 1)));
         }
         fixture.world.runFor(Duration.ofMillis(10));
 
