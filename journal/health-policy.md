@@ -23,9 +23,9 @@ A store that is late under more load than any other has no peers, and so is over
 
 | Delay | Probe | Late beyond | For |
 | --- | --- | --- | --- |
-| Threads | The timers of the most punctual container loop | 2 ms and 4 times the peers | 2 s |
-| Appends | A timer, and then a wait for the commit of all entries | 10 ms and twice the peers | 2 s |
-| Tiering | An empty task on the tiering threads | 1 s and 4 times the peers | 2 s |
+| Threads | The timers of the most punctual container loop | 2 ms and 4 times the peers | 1.25 s |
+| Appends | A timer, and then a wait for the commit of all entries | 10 ms and twice the peers | 1.25 s |
+| Tiering | An empty task on the tiering threads | 1 s and 4 times the peers | 1.25 s |
 
 **There are two responses, because they differ in cost.** Moving a segment pauses its keys for milliseconds, so a wrong verdict is cheap, and the thresholds can be low. Moving a container stalls
 its keys for a recovery, so [probation](grey-failures.md) keeps its thresholds of seconds.
@@ -38,7 +38,7 @@ its keys for a recovery, so [probation](grey-failures.md) keeps its thresholds o
 
 ## Measurements
 
-Nine nodes on a quiet 32-core machine, 80,000 JSON events/s, one run of each fault. Keys were sampled once a second. The delays then counted after 0.75 to 1.25 s, which [caused too many moves](bugs/balancer-never-settles.md).
+Nine nodes on a quiet 32-core machine, 80,000 JSON events/s, one run of each fault. Keys were sampled once a second. Late appends then counted after 0.75 s, which [caused too many moves](bugs/balancer-never-settles.md).
 
 | Fault of a loaded node | It owned no key after |
 | --- | --- |

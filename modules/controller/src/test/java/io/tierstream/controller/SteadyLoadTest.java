@@ -45,6 +45,33 @@ class SteadyLoadTest {
     }
 
     @Test
+    void loadReturnsAtOnceToOneOfThreeStoresThatHasKeptAPartOfIt() {
+        var fleet = startFleet(3, 15_000, 0, 200e6); // The others never report spare capacity.
+        fleet.fixedAppendMicros.put(2, 200_000L);
+        fleet.runForSeconds(5);
+        assertThat(fleet.getLoad(2) / fleet.getLoad(1)).isBetween(0.1, 0.5);
+
+        fleet.fixedAppendMicros.clear();
+        fleet.runForSeconds(20);
+
+        assertLoadsAreBalanced(fleet, 3);
+    }
+
+    @Test
+    void idleStoreReceivesAllTheLoadOfASlowOne() {
+        var fleet = startFleet(4, 2000, 0, 200e6);
+        double load = fleet.getLoad(2);
+        assertThat(load).isPositive();
+        assertThat(fleet.getLoad(4)).isZero();
+
+        fleet.fixedAppendMicros.put(2, 16_000L);
+        fleet.runForSeconds(10);
+
+        assertThat(fleet.getLoad(2)).isZero();
+        assertThat(fleet.getLoad(4)).isGreaterThan(0.8 * load);
+    }
+
+    @Test
     void loadThatShiftsBetweenKeysIsBalancedAtOnce() {
         var fleet = startFleet(3, 2000, 0, 200e6);
         int segmentCount = fleet.getSegmentCount();

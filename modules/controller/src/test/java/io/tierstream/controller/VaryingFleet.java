@@ -29,16 +29,19 @@ final class VaryingFleet {
     private static final Duration STEP = Duration.ofMillis(250);
     private static final double MEAN_PHASE_STEPS = 40;
 
+    /** The limit of the random phases. Beyond it, a store counts as slow. */
+    private static final double MAX_STEAL = 0.35;
+
     final TestCluster cluster;
 
     /** The part of each node's CPU that is stolen, instead of its random phases. */
     final Map<Integer, Double> fixedSteals = new HashMap<>();
 
+    /** The delay of each node's appends, instead of the one that its steal causes. */
+    final Map<Integer, Long> fixedAppendMicros = new HashMap<>();
+
     /** The delay of appends on a machine without steal. */
     long baseAppendMicros;
-
-    /** The limit of the random phases. Beyond it, a store counts as slow. */
-    double maxSteal = 0.35;
 
     private final Random random;
     private final Map<Integer, Machine> machines = new HashMap<>();
@@ -105,12 +108,13 @@ final class VaryingFleet {
 
     private void updateMachine(int nodeId, Machine machine) {
         if (random.nextDouble() < 1 / MEAN_PHASE_STEPS) {
-            machine.steal = Math.min(maxSteal, machine.medianSteal * drawFactor(0.6));
+            machine.steal = Math.min(MAX_STEAL, machine.medianSteal * drawFactor(0.6));
         }
         machine.steal = fixedSteals.getOrDefault(nodeId, machine.steal);
         // A machine without load has idle cores, and so shows less of the steal.
         double contention = machine.steal * machine.steal * (machine.load > 0 ? 1 : 0.3);
         machine.appendMicros = (long) (baseAppendMicros * (1 + 12 * contention) * drawFactor(0.2));
+        machine.appendMicros = fixedAppendMicros.getOrDefault(nodeId, machine.appendMicros);
         long loopMicros = (long) ((200 + 12_000 * contention) * drawFactor(0.2));
         cluster.nodes.get(nodeId).work = new WorkReport(
                 new Commits(0, (long) machine.load, List.of(), false),

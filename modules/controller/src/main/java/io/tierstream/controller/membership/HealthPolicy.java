@@ -58,10 +58,10 @@ final class HealthPolicy {
 
     /** Why a store's weight is below 1. It counts once it has lasted for {@code minNanos}. */
     enum Cause {
-        LATE_THREADS(2000, "its threads wait much longer for a core than those of the other stores; check its CPU"),
+        LATE_THREADS(1250, "its threads wait much longer for a core than those of the other stores; check its CPU"),
         LATE_COMMITS(
-                2000, "its appends take much longer than those of the other stores; check its network link and CPU"),
-        LATE_TIERING(2000, "its tiering waits much longer for a core than that of the other stores; check its CPU"),
+                1250, "its appends take much longer than those of the other stores; check its network link and CPU"),
+        LATE_TIERING(1250, "its tiering waits much longer for a core than that of the other stores; check its CPU"),
         SLOW_COMMITS(500, "its commits are much slower than those of the other stores; check its network link and CPU"),
         LAGGING_REPLICA(1000, "its journal replica is far behind the others; check its network link and disk"),
         SLOW_RECOVERY(3000, "it did not recover a container in time; check its network link and CPU"),

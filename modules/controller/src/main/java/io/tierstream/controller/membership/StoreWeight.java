@@ -36,6 +36,9 @@ final class StoreWeight {
     /** Grows while the store is late and shrinks while it is not, so that a brief gap does not reset it. */
     private long lateNanos;
 
+    /** The moving average of {@link Health#minWeight} while late. The weight rises slowly, and would follow the worst single reports. */
+    private double minWeight;
+
     private long nanosSinceDecrease = RELAPSE_NANOS;
     private long recoveryNanos = MIN_RECOVERY_NANOS;
 
@@ -48,6 +51,8 @@ final class StoreWeight {
             weight = lateNanos > 0 ? weight : Math.min(1, weight + (double) elapsedNanos / recoveryNanos);
             return;
         }
+        double sampleWeight = lateNanos == 0 ? 1 : elapsedNanos / (elapsedNanos + RESPONSE_NANOS);
+        minWeight += (health.minWeight() - minWeight) * sampleWeight;
         lateNanos = Math.min(lateNanos + elapsedNanos, 2 * PROBLEM_NANOS);
         if (lateNanos < present.minNanos) {
             return;
@@ -61,8 +66,7 @@ final class StoreWeight {
         cause = present;
         double factor =
                 StrictMath.pow(Math.clamp(health.weight(), MIN_FACTOR, MAX_FACTOR), elapsedNanos / RESPONSE_NANOS);
-        weight =
-                Math.max(weight * factor, Math.min(health.minWeight(), weight + (double) elapsedNanos / recoveryNanos));
+        weight = Math.max(weight * factor, Math.min(minWeight, weight + (double) elapsedNanos / recoveryNanos));
     }
 
     double getWeight() {

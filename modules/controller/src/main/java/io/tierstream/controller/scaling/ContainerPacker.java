@@ -2,6 +2,7 @@ package io.tierstream.controller.scaling;
 
 import io.tierstream.controller.scaling.ContainerLoad.Use;
 import io.tierstream.controller.scaling.Placement.Store;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -28,6 +29,11 @@ final class ContainerPacker {
 
     private final ContainerDemand demand;
 
+    /** The active containers of the stores that were not slow in the previous round, and the stores that had any. */
+    private int previousContainerCount;
+
+    private int previousStoreCount;
+
     /** The containers that a round has activated. */
     enum Activation {
         NONE,
@@ -40,7 +46,7 @@ final class ContainerPacker {
         this.demand = new ContainerDemand(pollIntervalNanos);
     }
 
-    /** Adapts the active containers of {@code stores}, which is not empty. Under a {@code steady} load, only a weight of 0 replaces a store. */
+    /** Adapts the active containers of {@code stores}, which is not empty. Under a {@code steady} load, only a slow store is replaced. */
     Activation runRound(List<Store> stores, boolean steady) {
         for (Store store : stores) {
             store.readyContainers().forEach(ContainerPacker::updateUse);
@@ -48,7 +54,6 @@ final class ContainerPacker {
         List<ContainerLoad> active = listActive(stores);
         updateEfficiencies(active);
         int count = demand.computeCount(stores, active, steady);
-        long activeStoreCount = countActiveStores(stores);
         for (Store store : stores) {
             if (store.weight() == 0) {
                 store.containers().forEach(container -> container.use = Use.DRAINING);
@@ -77,13 +82,22 @@ final class ContainerPacker {
             activateContainer(target);
             activated = true;
         }
-        boolean many = activeCount > active.size() * MAX_SMALL_GROWTH_RATIO
-                || countActiveStores(stores) > activeStoreCount * MAX_SMALL_GROWTH_RATIO;
-        return !activated ? Activation.NONE : many ? Activation.MANY : Activation.FEW;
+        return detectLargeGrowth(stores) ? Activation.MANY : activated ? Activation.FEW : Activation.NONE;
     }
 
-    private static long countActiveStores(List<Store> stores) {
-        return stores.stream().filter(store -> store.countActive() > 0).count();
+    /** Compares with the previous round. A store that has ceased to be slow counts as added, since its load has left. */
+    private boolean detectLargeGrowth(List<Store> stores) {
+        int[] activeCounts = stores.stream()
+                .filter(store -> !store.isSlow())
+                .mapToInt(Store::countActive)
+                .filter(count -> count > 0)
+                .toArray();
+        int containerCount = Arrays.stream(activeCounts).sum();
+        boolean large = containerCount > previousContainerCount * MAX_SMALL_GROWTH_RATIO
+                || activeCounts.length > previousStoreCount * MAX_SMALL_GROWTH_RATIO;
+        previousContainerCount = containerCount;
+        previousStoreCount = activeCounts.length;
+        return large;
     }
 
     /** Load also arrives without a decision: in new streams, in idle segments, and under an earlier leader. */
@@ -140,7 +154,10 @@ final class ContainerPacker {
 
     private static boolean isWorthExchange(Store source, Store target, boolean steady) {
         int difference = source.countActive() - target.countActive();
-        return difference > 1 || (difference == 1 && !steady && target.weight() > source.weight() * MIN_EXCHANGE_GAIN);
+        return difference > 1
+                || (difference == 1
+                        && (!steady || source.isSlow())
+                        && target.weight() > source.weight() * MIN_EXCHANGE_GAIN);
     }
 
     private static void activateContainer(Store store) {

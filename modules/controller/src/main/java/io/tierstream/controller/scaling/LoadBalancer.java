@@ -154,6 +154,7 @@ final class LoadBalancer {
 
         void balanceContainers(List<ContainerLoad> sources) {
             double meanUtilization = Placement.computeMeanUtilization(sources, 0);
+            sources.removeIf(source -> !hasCredit(source));
             while (!sources.isEmpty() && moveCount < MAX_MOVES_PER_ROUND) {
                 ContainerLoad source = Collections.max(sources, Placement.BY_UTILIZATION);
                 ContainerLoad target = Collections.min(targets, Placement.BY_UTILIZATION);
@@ -161,9 +162,7 @@ final class LoadBalancer {
                     return;
                 }
                 int previousCount = moveCount;
-                if (hasCredit(source)) {
-                    transferLoad(source, target, meanUtilization);
-                }
+                transferLoad(source, target, meanUtilization);
                 if (moveCount == previousCount) {
                     sources.remove(source);
                 }

@@ -73,6 +73,10 @@ public final class Placement {
                     && readyContainers.stream().anyMatch(container -> container.use != Use.ACTIVE);
         }
 
+        boolean isSlow() {
+            return weight <= ContainerLoad.MAX_SLOW_WEIGHT;
+        }
+
         double getLoad() {
             double load = 0;
             for (ContainerLoad container : containers) {
