@@ -18,7 +18,7 @@ final class KeyDictionary {
     /** The id of the null key, which is always present and has no bytes. */
     static final int NULL_KEY_ID = 0;
 
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
 
     /** Prevents a writer from choosing keys that collide. Neither ids nor their order depend on it. */
@@ -36,21 +36,19 @@ final class KeyDictionary {
 
     /** Returns the id of the key at {@code keyIndex}, and adds the key if it is new. */
     int internKey(ByteBuffer buffer, int keyIndex, int keyLength) {
-        int startIndex = startIndexes[keyCount];
-        int endIndex = startIndex + keyLength;
-        keyBytes = ByteArrays.grow(keyBytes, endIndex + Long.BYTES);
-        buffer.get(keyIndex, keyBytes, startIndex, keyLength);
-        int hash = computeHash(startIndex, endIndex);
+        int hash = computeHash(buffer, keyIndex, keyLength);
         int mask = slots.length - 1;
         int slotIndex = hash & mask;
         for (; slots[slotIndex] != 0; slotIndex = (slotIndex + 1) & mask) {
             int keyId = (int) slots[slotIndex];
-            if ((int) (slots[slotIndex] >>> 32) == hash
-                    && Arrays.equals(
-                            keyBytes, startIndex, endIndex, keyBytes, getStartIndex(keyId), getEndIndex(keyId))) {
+            if ((int) (slots[slotIndex] >>> 32) == hash && matchesKey(keyId, buffer, keyIndex, keyLength)) {
                 return keyId;
             }
         }
+        int startIndex = startIndexes[keyCount];
+        int endIndex = startIndex + keyLength;
+        keyBytes = ByteArrays.grow(keyBytes, endIndex);
+        buffer.get(keyIndex, keyBytes, startIndex, keyLength);
         int keyId = keyCount++;
         slots[slotIndex] = (long) hash << 32 | keyId;
         startIndexes = IntArrays.grow(startIndexes, keyCount + 1);
@@ -116,15 +114,43 @@ final class KeyDictionary {
         return startIndexes[keyId + 1];
     }
 
-    /** Hashes the last key in {@code keyBytes}, after padding it with zeros to whole words. */
-    private int computeHash(int startIndex, int endIndex) {
-        LONGS.set(keyBytes, endIndex, 0L);
-        long hash = (hashSeed + endIndex - startIndex) * MULTIPLIER;
-        for (int index = startIndex; index < endIndex; index += Long.BYTES) {
-            long word = hash ^ (long) LONGS.get(keyBytes, index);
-            hash = word * MULTIPLIER ^ Math.multiplyHigh(word, MULTIPLIER);
+    /** Reads words from the buffer, since reading them from a fresh copy would wait for its stores. The last word may overlap another. */
+    private int computeHash(ByteBuffer buffer, int keyIndex, int keyLength) {
+        long hash = (hashSeed + keyLength) * MULTIPLIER;
+        for (int offset = 0; offset < keyLength - Long.BYTES; offset += Long.BYTES) {
+            hash = mixWord(hash ^ readWord(buffer, keyIndex + offset));
         }
-        return (int) ((hash * MULTIPLIER) >>> 32);
+        long lastWord = keyLength < Long.BYTES ? 0 : readWord(buffer, keyIndex + keyLength - Long.BYTES);
+        for (int offset = 0; keyLength < Long.BYTES && offset < keyLength; offset++) {
+            lastWord = lastWord << Byte.SIZE | Byte.toUnsignedLong(buffer.get(keyIndex + offset));
+        }
+        return (int) ((mixWord(hash ^ lastWord) * MULTIPLIER) >>> 32);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static long readWord(ByteBuffer buffer, int index) {
+        long word = buffer.getLong(index);
+        return buffer.order() == ByteOrder.BIG_ENDIAN ? word : Long.reverseBytes(word);
+    }
+
+    private static long mixWord(long word) {
+        return word * MULTIPLIER ^ Math.multiplyHigh(word, MULTIPLIER);
+    }
+
+    private boolean matchesKey(int keyId, ByteBuffer buffer, int keyIndex, int keyLength) {
+        if (getKeyLength(keyId) != keyLength) {
+            return false;
+        }
+        int startIndex = getStartIndex(keyId);
+        long difference = 0;
+        for (int offset = 0; keyLength < Long.BYTES && offset < keyLength; offset++) {
+            difference |= keyBytes[startIndex + offset] ^ buffer.get(keyIndex + offset);
+        }
+        for (int offset = 0; keyLength >= Long.BYTES && offset < keyLength; offset += Long.BYTES) {
+            int wordOffset = Math.min(offset, keyLength - Long.BYTES);
+            difference |= (long) LONGS.get(keyBytes, startIndex + wordOffset) ^ readWord(buffer, keyIndex + wordOffset);
+        }
+        return difference == 0;
     }
 
     private void growSlots() {
