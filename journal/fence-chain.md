@@ -81,6 +81,24 @@ With `OLD_BUCKET_COPY` as 30% of the faults, 120 seeds each: 7 failed without th
 - A check reads one byte of each witness. After a start or a flush of n containers, up to n uploads overlap, so the next checks cost up to n² GET in all. See below.
 - A window's confirmation takes up to seven round trips instead of three. Its throughput was not measured.
 
+## Object writes against the release without the chain
+
+Telemetry takes 1.4 times the writes of `a72a80b2`, and the failover scenario 1.7 times. These are the objects that appeared in the bucket in `bench replay --rate 200000`, in 42 s of load with six containers; one run each, polled four times a second.
+
+| Kind | `a72a80b2` | `57f6ba49` |
+| --- | --- | --- |
+| Chunks of windows | 42 | 43 |
+| Merged chunks, each of about ten writes | 5 | 5 |
+| Index packs | 5 | 5 |
+| Manifests | 24 | 24 |
+| Table files | 8 | 12 |
+| Lineage marks and the owner record | 6 | 2 |
+| **Fence records** | **0** | **54** |
+| Writes | About 135 | About 190 |
+
+The records are the whole difference: one for each window, index update and new owner. Random values are not merged, so there a window's record nearly doubles its writes.
+A record [must follow its upload](#why-the-record-follows-the-upload), and uploads that end together already share one. Fewer records would need larger windows, or a window that waits for the next; both delay tiering and hold more journal and memory. Nothing was changed.
+
 ## Reads of witnesses after a start
 
 Each container read the first record of every other before its first manifest. The containers now spread those manifests over 10 ms for each witness beyond 16, so the

@@ -67,11 +67,26 @@ Time allowed only two runs each, of 15 s. The baseline, `c7892206f229`, has no f
 
 ## What got worse
 
-None of the causes was investigated. The figures compare medians.
+The figures compare medians. The object writes are [the fence records](fence-chain.md#object-writes-against-the-release-without-the-chain), and replay [waits for page indexes](replay.md#why-a-short-history-misses-1-gbs).
 
 - Replay is 6% slower than on `a72a80b2`, and every run is below that release's range.
 - The failover scenario takes 15% more server CPU, and 1.7 times the object writes. Telemetry takes 1.4 times the object writes, at an equal rate.
 - With random values, the median append takes 8.2 ms against the baseline's 4.6, though at 1.5 times the rate.
+
+The failover scenario's CPU was sampled for 8 s before the first fault, on 22 Intel cores. It is in cores, and `57f6ba49` had 6,900 segments against 6,120.
+
+| Threads | `a72a80b2` | `57f6ba49`, two runs | With the container's batching from 4,000 events/s instead of 8,000 |
+| --- | --- | --- | --- |
+| Journal loops | 0.70 | 1.24, 1.14 | 1.13 |
+| Their wake-ups a second | 4,000 | 12,000, 13,000 | 13,000 |
+| Journal writers | 0.43 | 0.49, 0.51 | 0.53 |
+| Containers | 3.89 | 4.06, 3.69 | 3.69 |
+| Compilers | 0.76 | 1.27, 1.05 | 1.17 |
+| History and the object store client | 2.06 | 1.67, 1.64 | 1.47 |
+| Tiering | 0.32 | 0.30, 0.27 | 0.29 |
+
+So neither tiering nor the fences cause it. The journal loops wake three times as often, for 0.5 cores, and the compilers take 0.3 to 0.5 more. The shorter commits, with a median of 4.2 ms instead of 6.4,
+are the likely reason for the first. The faults and the drain were not profiled, and nothing was changed.
 
 ## Not run
 

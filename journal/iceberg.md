@@ -88,6 +88,21 @@ Two costs remain:
   random values at 500,000 events/s, with a retention of 10 s and the benchmark's interval of 5 s, the writing node used 6% of the cluster's CPU
   more than each other node. Over half of that was the JIT compiler. The default interval makes a sixth as many commits.
 
+## The cost of a commit
+
+At 2,000,000 events/s a commit took about 1.8 core-seconds, and caused [the worst second of a run](thread-priorities.md). It had three causes.
+
+| Cause | Change |
+| --- | --- |
+| Each footer took a HEAD for the size and then a GET | One GET of a suffix range, whose response has the size. A service that answers with another range gets the two requests |
+| The snapshot and the append each read a new chunk's footer | The append reuses it. It still reads those of chunks that were merged within the interval |
+| Updates ran at normal priority on up to eight cores. Virtual threads have their carrier's nice value, and the warm-up's table creates the carriers | Updates run on platform threads, which the tables' loop starts at its nice value of +10 |
+
+A new chunk now takes one request instead of four, or of two if it has been merged. Passing its statistics through the change log would save that one too, but changes a stored format, since the index has no key bounds.
+
+In one run each at 450,000 events/s on 11 cores, two commits took the table's threads 0.50 core-seconds before and 0.38 after, and the S3 client took 8.3 and 7.7 in those 40 s. But zstd also took 12% less in the
+second run, so **neither difference is established**. The nodes showed carriers at nice 0 and the new threads at +10. The effect on the worst second at the full rate was not measured.
+
 ## Planning with pyiceberg
 
 pyiceberg spends about 20 µs on decoding an entry, 45 µs on its partition and 210 µs on its statistics, and 1.2 s on the list of 6,500 manifests.

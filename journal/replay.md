@@ -42,6 +42,28 @@ pages ahead of zstd, so it now runs with the parallel collector, a bounded young
 Later, on 16 shared cores, it printed 2.43 GB in 2.5 to 3.0 s to `/dev/null`, but took 9.0 s into `cat`. The pipe was the limit: `dd` into `cat`
 moved 422 and 543 MB/s through the default 64 KiB, and 985 and 1,100 MB/s through 1 MiB. So `read` enlarges its pipe.
 
+## Why a short history misses 1 GB/s
+
+`bench replay --rate 200000 --warmup 30s` reads about 590 MB in a pass, at 0.96 GB/s against 1.01 on `a72a80b2`. A build that logged each slice's fetch, decoding and release gave these means:
+
+| Intel cores | Passes | Pass, ms | Of which no slice is being decoded or consumed, ms | GB/s |
+| --- | --- | --- | --- | --- |
+| 11 | 37 | 637 | 240 | 0.91 |
+| 22 | 7 | 494 | 212 | 0.89 to 1.37 |
+
+**The reader waits for three or four generations of segments in turn**, since a successor starts only when its parents are delivered. Each takes 80 to 95 ms: a GET of the page index, a GET of the pages, and the decoding.
+The first two hold about 4% of the bytes. The last starts some 180 requests at once in nodes whose SDK is [still cold](transcoding.md#a-second-profile), and a slice then takes 100 to 130 ms. After that the reader delivers 1.5 to 2.5 GB/s.
+
+The default segment target has grown from 4 to 16 MB/s since that release, so the stream has 25 segments instead of 97. A region then covers few of them whole, and about 70% of its slices need the page index.
+That this is the whole 6% is a guess: the old build was not traced.
+
+| Option, in alternating passes of one run | Result |
+| --- | --- |
+| Dividing the buffer between read-ahead and decoded events by the compression ratio | 0.92 against 0.91 GB/s, in 37 passes each; not kept |
+| Whole slices, without page indexes | 0.96 to 1.27 against 0.89 to 1.37, in 6 and 7 passes; it fetches and decodes too much |
+| Four times the buffer | 1.29 to 1.91, in 6 passes; it costs memory |
+| Fetching a successor's first slices while its parents are read | Not built. It could hide two or three generations, a quarter of a pass or more, but the reader learns of successors only at a segment's end |
+
 ## The generator during a replay
 
 On the idle machine, append p99 was 33 ms, of which 29 ms were the generator's lag. It had one thread for up to 400,000 events/s, which suits the random payload.

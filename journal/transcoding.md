@@ -69,6 +69,46 @@ At 1,800,000 events/s it took 5.2 and 5.5 cores, and no append was refused.
 Their cost is requests, not bytes. A window makes about 20, of which 13 are reads of the [fence](fence-chain.md), the owner and manifests, and 3 belong to the merge of chunks. A node sends 10 to 30 a second, so in a run
 of a minute most of the SDK is still interpreted or profiled, and a request takes several milliseconds. The checksum is already combined from the slices', and the body is not copied in user space. Nothing was changed.
 
+## A second profile
+
+Three nodes at 1,500,000 events/s on 22 Intel cores took 2.43 µs an event for tiering, and 0.35 for uploads.
+
+| Part | Share |
+| --- | --- |
+| zstd's entropy stage | 39% |
+| Sequences and literals from the symbols | 37% |
+| Gathering a slice and its keys | 12% |
+| The other columns | 4% |
+| The first scan of the window | 3% |
+| Trials | 1% |
+| Page faults and all else in the kernel | Under 1% |
+
+Dividing oversized chunks and checking their limits, which were added since the first profile, did not show.
+
+One thread on shared cores encoded a cold window of 240,000 events in 20 segments, in about 1.7 µs an event. Versions alternated in one JVM, 15 to 25 times; the table has medians of their ratios in thread CPU time. All wrote the same bytes.
+
+| Change | Time | Decision |
+| --- | --- | --- |
+| Hashing and comparing a key in its buffer, since words read from a fresh copy wait for its stores | 0.965 to 0.972; logs 0.98, Helsinki's positions 0.96, random values 1.00 | Kept. In three nodes, keys fell from 4.3 to 2.0% of the encoder |
+| Flat arrays of the previous row's cells, in place of the linked cells | 0.97 to 1.01 | Not kept |
+| The same, with one word for a change and no range checks for sequences | 0.98 to 1.00 | Not kept. In three nodes the transcoder took 0.85 to 0.95 of zstd's time, against 0.71 to 1.14 in 29 with linked cells |
+| No check of the reference count for each block | No gain | Not kept |
+| Loading packed blocks without following their records | 1.03 of the first row's version | Not kept |
+
+**What stands in the way:** three quarters of the time are the library and two loops, and the loops are bound by instructions. A row has 65 cells and only 1.4 mispredicted steps. The flat loops compile to about 38 instructions a cell
+and 50 a change, and samples are spread evenly over those. Comparing eight symbols at once through bit masks would save an estimated 5% of tiering, and was not built.
+
+A cheaper request does not help much either. These are µs of CPU for a range GET of one byte in a new process, one run each, plus those of the compiler:
+
+| Requests | The SDK's client | Only its signer and its HTTP client; not kept |
+| --- | --- | --- |
+| 21 to 320 | 3,841 + 3,226 | 2,101 + 2,292 |
+| 321 to 1,020 | 2,342 + 1,729 | 1,156 + 1,272 |
+| 1,021 to 3,020 | 1,704 + 1,477 | 842 + 808 |
+| 13,021 to 33,020 | 528 + 205 | 312 + 8 |
+
+So uploads cost about a third as much after the first 13,000 requests. The second column would need its own addressing and error parsing, for half of that.
+
 ## Wrong guesses
 
 - Writing and comparing the 1 KB seemed to be the cost. Without it, the whole encoder gained only 9 to 15%: the cost is instructions for each step.
@@ -81,5 +121,4 @@ of a minute most of the SDK is still interpreted or profiled, and a request take
 | --- | --- | --- |
 | Our own coder of zstd's sequences, joined with the second loop | 0.4 to 0.5 µs | General compression stays a library's |
 | Passing repeated offsets as codes, which the library does not validate | 0.15 µs | It relies on an integer overflow in the library |
-| Flat arrays for a row whose whole layout repeats | 0.15 µs | A second path beside the cells |
 | No match for a constant of one byte | 0.1 µs | About 5 more stored bytes, which cost more than the CPU |
