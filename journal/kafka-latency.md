@@ -38,6 +38,9 @@ To repeat this on 11 cores, the rate was 200,000 events/s and the young generati
 
 The changes were not timed apart, and have not run on 32 cores. They make marking cycles about half as frequent, and do not shorten the pause. Of the arrays that remain, those of `SliceInput` are the largest.
 
+On 22 cores with tmpfs and default settings, one run of the new build at 420,000 events/s had a worst window of 9.9 ms on 8.7 server cores, and no marking cycle in its 55 s. The old build did not run beside it.
+**The target is not shown to hold at 600,000 events/s:** a longer run still reaches the first cycle, on all nodes at about the same time.
+
 ## The remark pause
 
 Class and code unloading took 21 of the 23 ms of one pause. In cycles that were forced under that load, six pauses took 23 to 34 ms, and six with `-XX:-ClassUnloadingWithConcurrentMark` 1.6 to 4.4 ms.

@@ -54,7 +54,10 @@ The same machine, 38 s after a warm-up of 25 s, so the first change is in no win
 The urgent checks took 4 to 13 ms. In the second row the first sample held both shapes, and its dictionary matched both until the end, so that row does not show the later changes. Such a dictionary has
 2.1 KB instead of 1.2, in every entry, as after any gradual change. The second offer was added after these runs.
 
-**The target of 20 ms is still missed.** In the third row, about 150,000 events took over 14 ms at the change to telemetry, and a window may have 120,000 over 20 ms. They waited up to 85 ms in their writers and 47 ms
+With it, one run on 22 cores and tmpfs at 800,000 events/s had 90 and 64 ms in the seconds of the changes, and a worst window of 11.5 ms, which included the second change. The old build did not run beside it.
+On 11 cores at 350,000 events/s, with builds on the machine's other cores, two runs that included the first change had worst windows of 43 and 193 ms; the second logged deoptimizations.
+
+**The target of 20 ms is still missed at 1,200,000 events/s.** In the third row, about 150,000 events took over 14 ms at the change to telemetry, and a window may have 120,000 over 20 ms. They waited up to 85 ms in their writers and 47 ms
 in a container, although the new dictionary was ready within about 10 ms. Until it arrives, each event has five times the bytes, and containers compress whole entries.
 
 The first change of each kind also discards compiled code. In a deoptimization log, the first 50 ms had about 20 such events in the generator and up to 12 in a node, all over the path: the encoder's
