@@ -191,8 +191,11 @@ class SideThreadEncryptionTest {
                 createRuntime(new Tls(client.captureEngines(context), null)).createLoop("client");
         client.runOnLoop(
                 () -> client.connection = client.loop.connect(server.getAddress(), Service.CONTROLLER, client));
-        sendPayload(client, 1);
-        node.expectPayload(1);
+        for (int count = 0; count < 3; count++) { // The first reads of a socket take another path.
+            sendPayload(client, 1);
+            node.expectPayload(1);
+            node.runOnLoop(() -> {});
+        }
     }
 
     private NettyRuntime createRuntime(Tls tls) {

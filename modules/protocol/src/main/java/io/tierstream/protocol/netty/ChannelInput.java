@@ -2,7 +2,6 @@ package io.tierstream.protocol.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -26,8 +25,6 @@ final class ChannelInput extends ChannelInboundHandlerAdapter {
     /** Bounds the share of one iteration that a busy connection can take. */
     private static final int MAX_READS_PER_ITERATION = 16;
 
-    private static final int MAX_TLS_READ_BYTES = 256 << 10;
-
     /** Consumes the input of a socket. */
     interface Receiver {
         /** Returns a new reference to a direct buffer with writable bytes, which the socket appends to. */
@@ -48,7 +45,7 @@ final class ChannelInput extends ChannelInboundHandlerAdapter {
     /**
      * Sets the socket options of {@code channel} and directs its input to {@code receiver}.
      *
-     * @param tlsHandler null for plaintext. It keeps the buffers that it reads, so they cannot be the receiver's.
+     * @param tlsHandler null for plaintext
      */
     static void install(Channel channel, Receiver receiver, @Nullable ChannelHandler tlsHandler) {
         var input = new ChannelInput(receiver);
@@ -56,10 +53,9 @@ final class ChannelInput extends ChannelInboundHandlerAdapter {
         if (tlsHandler == null) {
             channel.config().setRecvByteBufAllocator(input.new ReadBufferSource());
         } else {
-            channel.config()
-                    .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1 << 10, 2 << 10, MAX_TLS_READ_BYTES)
-                            .maxMessagesPerRead(MAX_READS_PER_ITERATION));
-            channel.pipeline().addLast(tlsHandler);
+            var tlsInput = new TlsInput(() -> input.receiver);
+            channel.config().setRecvByteBufAllocator(tlsInput.createReadBufferSource(MAX_READS_PER_ITERATION));
+            channel.pipeline().addLast(tlsInput, tlsHandler);
         }
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
