@@ -48,7 +48,8 @@ a step to recoveries that need none. One marker object, written only for token 0
 - Dropping the entries of a writer's superseded sessions looked safe, and is not: a successor that inherits no entry would
   store the old session's resent events again. They are replaced by one entry of the new session that covers their keys.
 - `FindLineageMark` is answered from the bucket by any container, so "an unknown id reveals nothing" did not hold for it.
-- Netty's TLS handler keeps the buffers that it reads, so a TLS socket cannot read straight into frame buffers.
+- Netty's TLS handler keeps the buffers that it reads, so a TLS socket cannot read straight into frame buffers. Its engine
+  [can decrypt into them](tls-at-full-rate.md).
 
 ## The resulting rules
 
