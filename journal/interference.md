@@ -134,7 +134,7 @@ Three phases were added: `paced_groups`, `backlogs` and `key_flood`. The gate di
 
 The same changes end [the collapse after a failover](bugs/failover-resend-collapse.md). These were considered and not built:
 
-- **Holding requests that were read.** 10,000 connections would hold 1.3 GB.
+- **Holding all requests that were read.** 10,000 connections would hold 1.3 GB.
 - **A window from the container, divided by its connections.** Each of 4,000 would get one event, and all would be readable in every iteration.
 - **Short reads in the transport once an iteration is full.** It needs no admission, but knows no streams, and would be written again for TLS and the simulator.
 
@@ -174,8 +174,55 @@ Both remaining misses were in the stage `sync`: with three replicas, the one dis
 
 **These three changes were not measured on real processes.** In the second run no paced group completed a replay within its 8 s, against 11 replays on fewer segments in the first. The time slices may be why.
 
+## Where dispatch waits
+
+The table's `stage` is the steady stream's, and had pointed at the disk. A prototype logged each disk write, sync, commit, window interval, dispatch request and loop iteration of over 4 ms.
+This is `57f6ba49` with seed 5, on 22 cores of a machine whose others ran builds. Stages are the means of the requests above 15 ms.
+
+| Phase | Dispatch p99, ms | Container, replica, sync, result | Cause |
+| --- | --- | --- | --- |
+| Split burst | 26 | 6, 4, 6, 4 | Two thirds of them fell in the 1.25 s of most splits: container iterations of up to 39 ms, and threads without a core |
+| Large events | 18 | 8, 0, 7, 2 | An event of 5.4 MB takes 4 to 5 ms in one step, and then its three copies take the one disk |
+| Reconnects | 56 | 11, 11, 2, 14 | Steps that block for 19 to 33 ms, and iterations of 10 to 38 ms that take over or close hundreds of sockets |
+| Backlogs | 36 | 4, 2, 18, 3 | In the first 0.75 s, syncs of up to 50 ms: requests that were read before the gate could pause their connections |
+| Cold readers, in a later run | 18 | 5, 7, 3, 7 | No stage stands out, and the generator lagged by 9 ms |
+
+**The device was not the cause.** At 1.9 GB/s a write had a p99 of 3 to 7 ms, so neither preallocation nor a priority inside the journal was built. Dispatch shares its container's log with the
+bulk load, and a log commits in order.
+
+| Change | Evidence |
+| --- | --- |
+| A node grows its descriptor table at its start | The blocked steps were flushes, which call `dup`, and only in the first wave. That Linux was doubling the table is inferred. The next run had none of them in a flush, but one of 27 ms elsewhere |
+| An iteration takes over at most 16 sockets | By itself, dispatch stayed at 56 ms: the closures then took iterations of up to 56 ms |
+| It also counts closures, for which accepted sockets allow a half closure. A reset still closes at once | See the runs below |
+| A large request of a stream at twice its limit is held until its connection's turn, within the container's 16 MiB | Resumed connections with nothing to send had later sent together: 5 to 10 MB uncommitted, with windows of 0.1 MB. In `ConnectionSurgeTest`, the longest wait fell from 229 to 30 ms, and the upload from 180 to 127 MB/s |
+
+Each cell has the p99 and the longest wait in ms, of dispatch and then of the steady stream. The changes were not timed apart on processes. "Suspension" and "strict" are explained below.
+
+| Machine, seed | Version | Split burst | Reconnects | Backlogs |
+| --- | --- | --- | --- | --- |
+| Quiet, 17 | Before | **22**, 37; **29, 106** (318 MB/s) | **42**, 67; 13, 70 | 15, 20; **20.1**, 77 (387 MB/s) |
+| | With suspension | **21**, 36; **21**, 48 (347) | 9, 27; 9, 29 | 18, 38; 17, 47 (387) |
+| | And strict | 18, 41; 19, 44 (272) | 12, 28; 9, 31 | 13, 26; 18, **815** (280) |
+| Quiet, 5 | Before, with 10 s of steal | **29**, 59; **33, 144** (292) | 11, 33; **43, 122** | **38**, 79; **44, 203** (370) |
+| | With suspension | **23**, 38; **24**, 49 (378) | **45, 153**; 12, **182** | **207, 301**; 19, 88 (379) |
+| | And strict, with 13 s of steal | **28**, 50; **36, 105** (212) | **22**, 98; 14, **202** | 17, 35; **30, 598** (300) |
+| 22 cores, 5 | Before | **26**, 64; **31**, 74 (369) | **56**, 98; **42, 113** | **36**, 61; **40**, 91 (442) |
+| | With suspension, and strict | 18, 34; **63, 246** (331) | 14, 54; 13, 75 | 14, 39; **26, 324** (279) |
+| | As adopted† | **24**, 76; **28**, 82 (422) | **193, 274; 185, 305** | 16, 30; 19.8, 80 (362) |
+
+† Single writes of 4 KiB took up to 111 ms in this run, probably because other programs used the disk. Two such stalls decide its reconnects. Dispatch had 32 ms beside cold readers, and 19 beside large events.
+
+**A failure: suspension.** No connection started while a window of first requests was uncommitted. That ended the long syncs, but a writer whose segment the balancer had just moved probably waited
+behind the surge's connections: the longest waits were in `client_queue`, for up to 0.8 s. It was removed.
+
+**Not adopted: a strict start.** The tolerated delay began at 0.5 ms and the CPU limit at 55%, and both rose to their usual values in 8 s. It is the only variant in which dispatch held the split burst, at 21 to 28% less
+throughput with seed 17. With only the lower delay, the upload of `ConnectionSurgeTest` fell below half of the disk's rate. The lower CPU limit would also hold back a stream that starts at its full rate, since a loaded loop uses about 70% at any rate.
+
 ## Open
 
+- **Dispatch shares a loop and a log with the disturbance.** A container of its own for high-priority streams would avoid the container's stage in each phase above, and the moves of its segment. It was not built.
+- A container starts new connections in arrival order. A moved segment's writers can wait behind thousands, which probably explains the waits of 100 to 200 ms among reconnects.
 - **Events of several MB are not fragmented.** The gate admits one at a time to a container, but each still occupies its log and the replicas in one piece. Their outliers are loop steps of 5 to 30 ms, and syncs of up to 34 ms.
 - A surge inside a stream that has a steady rate keeps that stream's limit, 40 ms of its rate ([fleet.md](fleet.md) has the reason).
 - Writers that share a connection share its pauses. Appends through `AppendToPartitions` do not pass the gate.
