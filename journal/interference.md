@@ -216,7 +216,7 @@ Each cell has the p99 and the longest wait in ms, of dispatch and then of the st
 **A failure: suspension.** No connection started while a window of first requests was uncommitted. That ended the long syncs, but a writer whose segment the balancer had just moved probably waited
 behind the surge's connections: the longest waits were in `client_queue`, for up to 0.8 s. It was removed.
 
-**Not adopted: a strict start.** The tolerated delay began at 0.5 ms and the CPU limit at 55%, and both rose to their usual values in 8 s. It is the only variant in which dispatch held the split burst, at 21 to 28% less
+**Not adopted: a strict start.** The tolerated delay began at 0.5 ms and the CPU limit at 55%, and both rose to their usual values in 8 s. It is the only variant in which dispatch held the split burst, at 22 to 28% less
 throughput with seed 17. With only the lower delay, the upload of `ConnectionSurgeTest` fell below half of the disk's rate. The lower CPU limit would also hold back a stream that starts at its full rate, since a loaded loop uses about 70% at any rate.
 
 ## Open
