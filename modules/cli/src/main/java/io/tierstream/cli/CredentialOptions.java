@@ -30,7 +30,7 @@ final class CredentialOptions {
             names = "--security-directory",
             paramLabel = "DIR",
             description =
-                    "Use the certificate in a node's security.directory instead of a token, while the cluster accepts none.")
+                    "Use the certificate in a node's security.directory instead of a token. It works even while the cluster accepts no token.")
     @Nullable
     Path securityDirectory;
 

@@ -156,7 +156,7 @@ public interface Admin {
     /** Forgets a node that is drained and stopped, or declared lost, and is not a controller voter. */
     void removeNode(int nodeId);
 
-    /** Adds and removes controller voters in one change. An added node must be up with the controller role. */
+    /** Adds and removes controller voters, one at a time. An added node must be up with the controller role. */
     void changeVoters(List<Integer> addedIds, List<Integer> removedIds);
 
     /**

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param connectTimeout the limit on {@link TierstreamClient#connect}
  * @param requestTimeout the limit on each step of an admin operation, or of opening a writer or a reader
  * @param maxBatchDelay the longest interval between a writer's append requests, unless they are large. The interval grows
- *     from zero with the load of the containers, their number and that of their writers, and passes 8 ms only while requests take
- *     over 10 ms. A lower limit costs server CPU.
+ *     from zero with the load of the containers, their number and that of their writers, and passes 6 ms only while requests take
+ *     over 7.5 ms. A lower limit costs server CPU.
  * @param credentials null for a cluster without TLS and authentication
  */
 public record ClientOptions(

@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * One member of a reader group. The members share the segments of a stream, and together read each key in append order, at
- * least once. An event is delivered again only if its member fails, or is cut off, before the event is committed.
+ * least once. An event is delivered again only if its member fails, is cut off or calls {@link #close} before the event is committed.
  *
  * <p>By default, the events of one {@link #poll} count as processed at the next {@code poll}, {@link #commit} or
  * {@link #commitAndClose}, and processed events are committed in the background. A segment moves to another member, and its successors

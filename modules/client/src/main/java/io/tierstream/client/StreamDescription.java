@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch increases with each scaling operation
  * @param activeSegments in key order
- * @param startTime events with an earlier append time have expired; null if the stream was never truncated
+ * @param startTime where new readers begin. Earlier events have expired, or will after the grace period of a retention limit.
+ *     Null if the stream was never truncated
  * @param appendedBytes the encoded size of all events
  * @param untieredBytes the part that is only in the journal
  * @param storedBytes the size in object storage
