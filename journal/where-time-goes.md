@@ -218,3 +218,8 @@ Three of those four runs without TLS lost a core to steal, and had worst windows
 
 These virtual machines' kernel has a setting that packs threads on few cores (`sched_vcpu_pack`). It probably explains why threads wait beside idle cores from about 70% utilization.
 It belongs to the platform, and was not changed to test that.
+
+## The question for separate machines, after the changes of placement
+
+The balancer now limits its moves, and logs replace journal replicas by their write rates. Both have met 24 servers of varying speed only in the simulator, and one machine has no network that queues packets.
+At 2,000,000 events/s, do the segments settle, do the journals write evenly, and what is the p99 beside that of `8798e18f` and of a bare round trip in the same minutes?
