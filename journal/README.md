@@ -12,10 +12,12 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 - [The slowest 1% of appends, and the first seconds](latency-tail.md)
 - [The commit path at 1,800,000 events/s](commit-path-at-full-rate.md)
 - [Thread priorities at 2,000,000 events/s](thread-priorities.md)
+- [TLS at the full rate](tls-at-full-rate.md)
 - [Adaptive against fixed batching](batching.md)
 - [Compression on the append path](compression.md)
 - [Packing each value once, at the writer](value-packing.md)
 - [Linked templates beside zstd](templates.md)
+- [When a stream's values change their shape](shape-changes.md)
 - [Calling zstd through JNI](zstd-binding.md)
 - [The tail reader's cost for each event](tail-reader.md)
 - [As few containers as the load needs](container-packing.md)
@@ -35,6 +37,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 
 - [Journal protocol](journal-protocol.md)
 - [Journal disk I/O](journal-disk-io.md)
+- [Placing replicas by free space and write rate](replica-placement.md)
 - [Commit latency](commit-latency.md)
 - [Lagging the third replica](lagging-replica.md)
 - [Full and hung disks](full-disks.md)
@@ -86,6 +89,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 - [Kafka consumers of streams that scale](kafka-consumers.md)
 - [The cost of an event from a Kafka producer](kafka-throughput.md)
 - [One round trip for idempotent Kafka producers](producer-leases.md)
+- [The slowest 1% of Kafka records in an ordered stream](kafka-latency.md)
 - [Quotas for Kafka producers](kafka-quotas.md)
 - [The HTTP listener](http.md)
 - [A second address, reloaded certificates and node metrics](kubernetes.md)
