@@ -100,6 +100,29 @@ class PartialBucketAccessTest {
         assertThat(fetchOwnerIds()).isEqualTo(ownerIds);
     }
 
+    /** The pause takes the node's containers after its first check of the bucket has timed out, as a slow warm-up withholds them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeThatHasNeverReachedTheBucketReceivesContainersOnlyIfNoOtherReachesIt(boolean wholeOutage) {
+        tierRound();
+        SimulatedNode node = cluster.getNodes().getLast();
+        if (wholeOutage) {
+            scenario.setObjectStoreOutage(true);
+        } else {
+            bucket.blockClient(node.getAddress(), Duration.ofMillis(10));
+        }
+        node.restart();
+        scenario.world.runFor(Duration.ofSeconds(30));
+        node.getProcess().pause();
+        scenario.world.runFor(Duration.ofSeconds(10));
+        assertThat(fetchOwnerIds()).doesNotContain(node.getNodeId());
+
+        node.getProcess().resume();
+        scenario.world.runFor(Duration.ofSeconds(60));
+
+        assertThat(fetchOwnerIds().contains(node.getNodeId())).isEqualTo(wholeOutage);
+    }
+
     @Test
     void readOfALostChunkFailsIfOneNodeOfThreeReachesTheBucket() {
         tierRounds();

@@ -38,15 +38,26 @@ final class BucketlessStores {
     /** The stores that have blocked the opening of the cluster, until it opens. */
     private final Set<Integer> blockingIds = new TreeSet<>();
 
+    /** Whether the cluster is open and the requests of every store fail. One that has never reached the bucket is then no worse. */
+    private boolean outageAfterOpening;
+
     /** Returns whether balancing may move a container to the store. */
     boolean mayReceiveContainer(NodeSession session) {
         return !isBucketRefused(session)
-                && !session.heartbeat.fence().bucketUnreachable()
+                && (outageAfterOpening || !session.heartbeat.fence().bucketUnreachable())
                 && !blockingIds.contains(session.getNode().nodeId());
     }
 
     private static boolean isBucketRefused(NodeSession session) {
-        return session.heartbeat.problems().stream().anyMatch(problem -> problem.code() == ProblemCode.BUCKET_REFUSED);
+        return hasProblem(session, ProblemCode.BUCKET_REFUSED);
+    }
+
+    private static boolean isBucketFailing(NodeSession session) {
+        return session.heartbeat.fence().bucketUnreachable() || hasProblem(session, ProblemCode.OBJECT_STORE_FAILING);
+    }
+
+    private static boolean hasProblem(NodeSession session, ProblemCode code) {
+        return session.heartbeat.problems().stream().anyMatch(problem -> problem.code() == code);
     }
 
     /** Returns no id unless a store that is up and not on probation remains. */
@@ -65,6 +76,7 @@ final class BucketlessStores {
                 .map(session -> session.heartbeat.fence())
                 .toList();
         boolean open = reports.stream().anyMatch(report -> report.clusterPhase() == Phase.EXTENDED);
+        outageAfterOpening = open && stores.values().stream().allMatch(BucketlessStores::isBucketFailing);
         Set<Integer> currentBlockingIds = open ? Set.of() : selectIds(stores, session -> blocksOpening(view, session));
         if (open) {
             blockingIds.clear();
