@@ -130,7 +130,7 @@ Two variants were measured against the final rules, and neither is the default:
 
 At 800,000 telemetry events/s, twelve nodes had a p99 of about a second, where three hold twice that rate.
 
-**The cause was a runaway growth onto stores without compiled code.** A store's first load takes about 10 core-seconds of compilation, despite its warm-up, and its commits take 8 to 35 ms meanwhile. The controller's log of one run shows the steps:
+**One cause was a runaway growth onto stores without compiled code.** A store's first load takes about 10 core-seconds of compilation, despite its warm-up, and its commits take 8 to 35 ms meanwhile. The controller's log of one run shows the steps:
 
 1. One journal sync of 87 ms raised the average delay, so that the uncommitted bytes exceeded their limit for three rounds. Three containers became six. In another run, 946 MB/s at an ordinary 2.7 ms sufficed.
 2. The upper median of six delays was that of a new store, so 1.25 s later there were twelve.
@@ -146,7 +146,12 @@ Uncommitted bytes now count only while commits take over 4 ms, the median is the
 | Before | 800,000 | 12 | 2,293 | 100 |
 | With only [the limit on moves](bugs/balancer-never-settles.md) | 800,000 | 6 | 284 | 17.2 |
 | With these rules too | 800,000 | 4 | 131 | 11.6 |
+| The same, with later changes | 800,000 | 3 | 95 | 88, from one second at 145 |
 
-**Wrong guess.** That journals without preallocation were the cause. They are the same in all rows, and `sync` had a p99 of 3 to 5 ms in each.
+**On a separate 32-core machine, the target is still missed.** One run each had a worst window of 655 ms before and 268 after. Two more lost many cores to steal: the earlier build did not end within 110 s, and the later had 116 ms.
+
+- `sync` had a p99 of 399 and 157 ms there, against 3 to 6 above. Its stall began at second 23 and 32 of the load, and twelve containers followed it. Three nodes with preallocated journals had 6 and 7 ms on
+  that machine at 2,000,000 events/s. The 256 MiB of preallocation of `cluster start` are therefore the next suspect; twelve nodes were not run with more.
+- Loops reached 84% in the ramp, and commits took over 4 ms, so the load still spread over eight stores first. Their compilers took up to 8 cores.
 
 A store that is really needed still receives its whole share at once, and its keys have a p99 of 50 to 300 ms for several seconds. A gradual start was not built.

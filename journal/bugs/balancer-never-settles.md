@@ -39,6 +39,7 @@ The third row gains least. Its peers commit in time, so any store that stays at 
 On processes, six nodes had 560 segments at 12,000 events/s, and one at a time was stopped for 40 of every 80 ms, changing every 5 s. That still caused 19 epochs a second instead of 35, in one run of a version that
 waited 2 s for a verdict. All but four were moves off the stopped node, which the limit of 5 s requires. `bench rush` at half its rate and target, on 11 cores and tmpfs, had 436 splits, the first after 0.5 s,
 a worst window's p99 of 13.2 ms, and 213, 648 and 268 segments before, at most and after.
+A node at half speed lost its last of 191 segments after 3.6 and 4.0 s. In one ramp each to 2,000,000 events/s in 12 s on three nodes, the count of containers was final after 7 s before the fix, at four, and after 8 s with it, at five.
 
 **Wrong guesses.**
 
