@@ -9,7 +9,9 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -93,7 +95,11 @@ final class ChannelInput extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-        if (error instanceof IOException || error.getCause() instanceof SSLException) {
+        // After the end of input, epoll refuses the events that a blocked write or the TLS handler asks for.
+        boolean pollingFailed = error instanceof UncheckedIOException
+                && context.channel() instanceof DuplexChannel socket
+                && socket.isInputShutdown();
+        if (pollingFailed || error instanceof IOException || error.getCause() instanceof SSLException) {
             LOG.debug("Lost the connection with peer={}", context.channel().remoteAddress(), error);
         } else {
             LOG.error("Closing the connection with peer={}", context.channel().remoteAddress(), error);

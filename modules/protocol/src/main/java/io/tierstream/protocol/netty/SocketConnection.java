@@ -254,7 +254,14 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
         loop.checkThread();
         readPaused = paused;
         if (channel != null && state == SocketState.CONNECTED) {
-            channel.config().setAutoRead(!paused && !outputBacklogged);
+            setAutoRead(channel, !paused && !outputBacklogged);
+        }
+    }
+
+    /** After the end of its input, a socket awaits its closure outside the epoll set, where a change of its events fails. */
+    private static void setAutoRead(Channel socket, boolean enabled) {
+        if (!((DuplexChannel) socket).isInputShutdown()) {
+            socket.config().setAutoRead(enabled);
         }
     }
 
@@ -357,7 +364,7 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
         state = SocketState.LINGERING;
         decoder.releaseFrame();
         restartTimeout(LINGER_TIMEOUT_NANOS);
-        socket.config().setAutoRead(true);
+        setAutoRead(socket, true);
         socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(write -> ((DuplexChannel) socket).shutdownOutput());
     }
 
@@ -496,7 +503,7 @@ final class SocketConnection extends AbstractConnection implements ChannelInput.
         if (state == SocketState.CONNECTING) {
             state = SocketState.CONNECTED;
             cancelTimeout();
-            socket.config().setAutoRead(!readPaused);
+            setAutoRead(socket, !readPaused);
             requestFlush();
         }
     }
