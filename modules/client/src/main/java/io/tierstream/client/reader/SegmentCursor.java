@@ -7,6 +7,7 @@ import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.EventTimeRanges;
 import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.SegmentPosition;
+import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +109,14 @@ final class SegmentCursor {
 
     TimeBounds getTimes() {
         return times;
+    }
+
+    /** Returns false if {@code slice} holds no event that {@code filter} selects before the cursor's end. */
+    boolean needsSlice(Slice slice, EventFilter filter) {
+        return segment.range().overlaps(filter.getRoutingRange())
+                && filter.mayMatchEventTime(slice)
+                && slice.firstOffset() < endOffset
+                && slice.firstAppendTimeMicros() < times.toMicros();
     }
 
     Subscribe createSubscription() {

@@ -41,6 +41,7 @@ public final class SegmentReader {
     private final Map<Long, SegmentCursor> endingCursors = new HashMap<>();
 
     private @Nullable Pacer pacer;
+    private @Nullable SuccessorPrefetcher prefetcher;
     private @Nullable StreamCut endCut;
     private long startMicros = Long.MIN_VALUE;
     private boolean delivering;
@@ -118,6 +119,17 @@ public final class SegmentReader {
     }
 
     /**
+     * Prefetches slices of successors, for a user that starts each of them at offset 0 once its predecessors have ended. Call it
+     * after {@link #setSpeed}, before any segment is started. It does nothing in a paced reader, which reads ahead of its
+     * consumer anyway, or in shared memory, for which other readers would wait.
+     */
+    void enablePrefetch(List<SegmentInfo> unfinishedSegments) {
+        if (pacer == null && findSharedMemory() == null) {
+            prefetcher = slices.createPrefetcher(unfinishedSegments);
+        }
+    }
+
+    /**
      * Keeps the older events of a newly assigned segment from delaying the others, until {@link #stopSegment}.
      *
      * @param maxEventTimeMicros the greatest event time before the segment's position, or null if it is unknown
@@ -160,14 +172,22 @@ public final class SegmentReader {
         if (closed) {
             return;
         }
+        SegmentCursor cursor = createCursor(segment, offset, fromMicros);
+        cursors.put(segment.segmentId(), cursor);
+        getChannel(segment);
+        if (prefetcher != null) {
+            prefetcher.onSegmentStart(segment);
+        }
+        cluster.getLoop().execute(() -> continueSegment(cursor));
+    }
+
+    SegmentCursor createCursor(SegmentInfo segment, long offset, long fromMicros) {
         var cursor = new SegmentCursor(segment, offset, fromMicros, filter);
         cursor.raiseStartTime(startMicros);
         if (endCut != null) {
             cursor.limitTo(endCut);
         }
-        cursors.put(segment.segmentId(), cursor);
-        getChannel(segment);
-        cluster.getLoop().execute(() -> continueSegment(cursor));
+        return cursor;
     }
 
     /** Stops a segment, of which the listener then hears nothing until it is started again. Returns whether it was read. */
@@ -273,6 +293,9 @@ public final class SegmentReader {
             Slice first = tieredSlices.get(0);
             cursor.skipEarlierEvents(first.firstOffset(), first.firstAppendTimeMicros());
         }
+        if (prefetcher != null) {
+            prefetcher.onSlicesListed(cursor, tieredSlices);
+        }
         slices.readSlices(cursor, tieredSlices);
     }
 
@@ -329,6 +352,9 @@ public final class SegmentReader {
         if (cursors.remove(cursor.getSegmentId(), cursor)) {
             getChannel(cursor.getSegment()).unsubscribe(cursor);
             endingCursors.put(cursor.getSegmentId(), cursor);
+            if (prefetcher != null) {
+                prefetcher.onSegmentEnd(cursor.getSegment(), successors);
+            }
             if (successors.isEmpty()) {
                 reportPosition(cursor);
             } else {

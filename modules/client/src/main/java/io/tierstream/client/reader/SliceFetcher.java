@@ -42,12 +42,12 @@ final class SliceFetcher {
     }
 
     /**
-     * Starts a fetch. Unless the fetcher is closed first, {@code listener} runs in a later task when it has succeeded or failed.
+     * Starts a fetch. Unless the fetcher is closed first, its listener runs in a later task when it has succeeded or failed.
      *
      * @param keys the selected keys, or null if they are all keys of the slice
      */
-    Fetch startFetch(Slice slice, @Nullable KeyRange keys, Runnable listener) {
-        var fetch = new Fetch(slice, Objects.requireNonNullElse(keys, KeyRange.ALL), listener);
+    Fetch startFetch(Slice slice, @Nullable KeyRange keys) {
+        var fetch = new Fetch(slice, Objects.requireNonNullElse(keys, KeyRange.ALL));
         openFetches.add(fetch);
         Slice indexRange = PageIndex.locateIndex(slice);
         if (keys == null || indexRange == null || slice.byteLength() < MIN_PARTIAL_SLICE_BYTES) {
@@ -76,20 +76,27 @@ final class SliceFetcher {
     final class Fetch {
         private final Slice slice;
         private final KeyRange keys;
-        private final Runnable listener;
+        private Runnable listener = () -> {};
         private final Map<Integer, ByteBuf> buffersByRange = new TreeMap<>();
         private PageIndex.@Nullable Selection selection;
         private @Nullable TierstreamException failure;
         private boolean complete;
 
-        private Fetch(Slice slice, KeyRange keys, Runnable listener) {
+        private Fetch(Slice slice, KeyRange keys) {
             this.keys = keys;
             this.slice = slice;
-            this.listener = listener;
         }
 
         boolean isComplete() {
             return complete;
+        }
+
+        /** Replaces the listener. If the fetch is complete, {@code newListener} runs inside this call. */
+        void setListener(Runnable newListener) {
+            listener = newListener;
+            if (complete) {
+                newListener.run();
+            }
         }
 
         /** Returns the fraction of the slice's events that a complete fetch holds. */
@@ -114,7 +121,7 @@ final class SliceFetcher {
             };
         }
 
-        private void discard() {
+        void discard() {
             openFetches.remove(this);
             releaseBuffers();
         }

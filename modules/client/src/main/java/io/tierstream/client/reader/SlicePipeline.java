@@ -4,7 +4,7 @@ import io.tierstream.client.cluster.ClusterClient;
 import io.tierstream.client.cluster.Failures;
 import io.tierstream.protocol.message.ReadMessage.TieredSlices;
 import io.tierstream.protocol.model.ErrorCode;
-import io.tierstream.protocol.model.KeyRange;
+import io.tierstream.protocol.model.SegmentInfo;
 import io.tierstream.protocol.model.Slice;
 import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.EventLoop;
@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * full too, its {@link Pacer} discards events. Their segment then reads slices only when it needs events, and few at first, since it may lose them again.
  *
  * <p>A merge needs a slice of each of its segments at once, and no later ones. It therefore gives each segment a credit of its own.
+ *
+ * <p>A {@link SuccessorPrefetcher} may hold a third of the budget. The slices that may always be fetched and decoded disregard its
+ * bytes, so no read waits for their release.
  */
 final class SlicePipeline {
     /** The limit on the objects of the undecoded slices. A store reads adjacent slices of an object with one request. */
@@ -52,6 +55,7 @@ final class SlicePipeline {
     private static final long MISSING_SLICE_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long URGENCY_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private final ClusterClient cluster;
     private final EventLoop loop;
     private final Executor workers;
     private final ReadMemory.@Nullable Share sharedMemory;
@@ -76,6 +80,7 @@ final class SlicePipeline {
     /** The number of undecoded reads in each object, by its key. */
     private final Map<String, Integer> readCountsByObject = new HashMap<>();
 
+    private @Nullable SuccessorPrefetcher prefetcher;
     private long requestCount;
     private int undecodedCount;
     /** The number of running fetches and decodings. */
@@ -163,6 +168,7 @@ final class SlicePipeline {
     }
 
     SlicePipeline(ClusterClient cluster, Executor workers, SegmentReader reader, EventFilter filter, long budgetBytes) {
+        this.cluster = cluster;
         this.loop = cluster.getLoop();
         this.workers = workers;
         this.sharedMemory = workers instanceof ReadMemory.Share share ? share : null;
@@ -170,6 +176,18 @@ final class SlicePipeline {
         this.filter = filter;
         this.budgetBytes = budgetBytes;
         this.fetcher = new SliceFetcher(cluster);
+    }
+
+    /** See {@link SegmentReader#enablePrefetch}. */
+    SuccessorPrefetcher createPrefetcher(List<SegmentInfo> unfinishedSegments) {
+        prefetcher = new SuccessorPrefetcher(
+                cluster,
+                fetcher,
+                filter,
+                unfinishedSegments,
+                segment -> reader.createCursor(segment, 0, Long.MIN_VALUE),
+                this::scheduleAdvance);
+        return prefetcher;
     }
 
     /** Delivers {@code slices} as far as the cursor needs them, and then calls {@link SegmentReader#continueSegment}. */
@@ -213,6 +231,9 @@ final class SlicePipeline {
         runsByTime.clear();
         suspendedRuns.clear();
         decodableReads.clear();
+        if (prefetcher != null) {
+            prefetcher.close();
+        }
         fetcher.close();
     }
 
@@ -233,6 +254,9 @@ final class SlicePipeline {
         requestSlices();
         startDecoding();
         requestSlices();
+        if (prefetcher != null && runsByTime.isEmpty()) {
+            prefetcher.requestSlices(Math.min(budgetBytes / 3, computeFetchLimitBytes()));
+        }
         if (reader.isPaced()
                 && !urgencyCheckScheduled
                 && !(runsByTime.isEmpty() && suspendedRuns.isEmpty() && decodableReads.isEmpty())) {
@@ -244,11 +268,18 @@ final class SlicePipeline {
         }
     }
 
-    /** A third of the budget is left for decoded events. */
-    private boolean mayStartFetch(Slice slice) {
-        return mayRequestObject(slice)
-                && reservedBytes + slice.byteLength() <= budgetBytes
-                && undecodedBytes + slice.byteLength() <= budgetBytes - budgetBytes / 3;
+    /** Returns the limit on further fetches and prefetched slices together. A third of the budget is left for decoded events. */
+    private long computeFetchLimitBytes() {
+        return Math.min(budgetBytes - reservedBytes, budgetBytes - budgetBytes / 3 - undecodedBytes);
+    }
+
+    private long getPrefetchedBytes() {
+        return prefetcher == null ? 0 : prefetcher.getReservedBytes();
+    }
+
+    private boolean mayStartFetch(SegmentCursor cursor, Slice slice) {
+        return (prefetcher != null && prefetcher.hasFetch(cursor, slice))
+                || (mayRequestObject(slice) && getPrefetchedBytes() + slice.byteLength() <= computeFetchLimitBytes());
     }
 
     private boolean mayRequestObject(Slice slice) {
@@ -258,11 +289,7 @@ final class SlicePipeline {
     private void requestSlices() {
         for (Run run = runsByTime.peek(); run != null; run = runsByTime.peek()) {
             Slice slice = run.unrequested.element();
-            boolean needed = !run.abandoned
-                    && run.cursor.getSegment().range().overlaps(filter.getRoutingRange())
-                    && filter.mayMatchEventTime(slice)
-                    && slice.firstOffset() < run.cursor.getEndOffset()
-                    && slice.firstAppendTimeMicros() < filter.getTimes().toMicros();
+            boolean needed = !run.abandoned && run.cursor.needsSlice(slice, filter);
             long creditBytes = needed ? reader.getSliceCreditBytes(run.cursor) : SegmentReader.SHARED_CREDIT;
             boolean credited = creditBytes != SegmentReader.SHARED_CREDIT;
             boolean early = needed
@@ -272,7 +299,7 @@ final class SlicePipeline {
                 suspendedRuns.add(runsByTime.remove());
                 continue;
             }
-            boolean fits = credited ? mayRequestObject(slice) : reservedBytes == 0 || mayStartFetch(slice);
+            boolean fits = credited ? mayRequestObject(slice) : reservedBytes == 0 || mayStartFetch(run.cursor, slice);
             boolean overBudget = needed && (undecodedCount >= MAX_FETCH_COUNT || !fits);
             if (overBudget && !fetchOverdraft.canAdmitSlice(run, slice, slice.byteLength())) {
                 return;
@@ -324,16 +351,20 @@ final class SlicePipeline {
         resizeReservation(read, read.slice.byteLength());
         undecodedBytes += read.slice.byteLength();
         readCountsByObject.merge(read.slice.objectKey(), 1, Integer::sum);
-        KeyRange keys = filter.findPartialKeyRange(run.cursor.getSegment());
+        SegmentInfo segment = run.cursor.getSegment();
+        SliceFetcher.Fetch fetch = prefetcher == null ? null : prefetcher.takeFetch(segment, read.slice);
+        if (fetch == null) {
+            fetch = fetcher.startFetch(read.slice, filter.findPartialKeyRange(segment));
+        }
+        long priority = reader.isPaced() ? read.slice.firstAppendTimeMicros() : 0;
+        run.undecodedReads.add(new Undecoded(priority, requestCount++, run, read, fetch, decoder));
+        undecodedCount++;
         activeCount++;
-        SliceFetcher.Fetch fetch = fetcher.startFetch(read.slice, keys, () -> {
+        fetch.setListener(() -> {
             activeCount--;
             offerFirstRead(run);
             scheduleAdvance();
         });
-        long priority = reader.isPaced() ? read.slice.firstAppendTimeMicros() : 0;
-        run.undecodedReads.add(new Undecoded(priority, requestCount++, run, read, fetch, decoder));
-        undecodedCount++;
     }
 
     private void offerFirstRead(Run run) {
@@ -353,7 +384,7 @@ final class SlicePipeline {
             long decodedBytes = (long) (estimateBytes(read.slice) * next.fetch().getFetchedFraction());
             boolean overBudget = !read.credited
                     && reservedBytes > undecodedBytes
-                    && reservedBytes - read.reservedBytes + decodedBytes > budgetBytes;
+                    && getPrefetchedBytes() + reservedBytes - read.reservedBytes + decodedBytes > budgetBytes;
             if (overBudget && !decodingOverdraft.canAdmitSlice(next.run(), read.slice, decodedBytes)) {
                 break;
             }

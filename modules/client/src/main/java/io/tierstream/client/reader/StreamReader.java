@@ -88,6 +88,7 @@ public final class StreamReader {
         this.cutTracker = new CutTracker(stream, start, filter.getRoutingRange());
         this.segments = new SegmentReader(cluster, workers, filter, options.bufferBytes(), new SegmentListener());
         segments.setSpeed(options.speed());
+        segments.enablePrefetch(start.getSegments());
     }
 
     /**
