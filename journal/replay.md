@@ -62,7 +62,7 @@ That this is the whole 6% is a guess: the old build was not traced.
 | Dividing the buffer between read-ahead and decoded events by the compression ratio | 0.92 against 0.91 GB/s, in 37 passes each; not kept |
 | Whole slices, without page indexes | 0.96 to 1.27 against 0.89 to 1.37, in 6 and 7 passes; it fetches and decodes too much |
 | Four times the buffer | 1.29 to 1.91, in 6 passes; it costs memory |
-| Fetching a successor's first slices while its parents are read | Not built. It could hide two or three generations, a quarter of a pass or more, but the reader learns of successors only at a segment's end |
+| Fetching a successor's first slices while its parents are read | Kept; see below |
 
 ## The generator during a replay
 
