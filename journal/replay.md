@@ -51,7 +51,7 @@ moved 422 and 543 MB/s through the default 64 KiB, and 985 and 1,100 MB/s throug
 | 11 | 37 | 637 | 240 | 0.91 |
 | 22 | 7 | 494 | 212 | 0.89 to 1.37 |
 
-**The reader waits for three or four generations of segments in turn**, since a successor starts only when its parents are delivered. Each takes 80 to 95 ms: a GET of the page index, a GET of the pages, and the decoding.
+**The reader waited for three or four generations of segments in turn**, since a successor starts only when its parents are delivered. Each takes 80 to 95 ms: a GET of the page index, a GET of the pages, and the decoding.
 The first two hold about 4% of the bytes. The last starts some 180 requests at once in nodes whose SDK is [still cold](transcoding.md#a-second-profile), and a slice then takes 100 to 130 ms. After that the reader delivers 1.5 to 2.5 GB/s.
 
 The default segment target has grown from 4 to 16 MB/s since that release, so the stream has 25 segments instead of 97. A region then covers few of them whole, and about 70% of its slices need the page index.
@@ -63,6 +63,28 @@ That this is the whole 6% is a guess: the old build was not traced.
 | Whole slices, without page indexes | 0.96 to 1.27 against 0.89 to 1.37, in 6 and 7 passes; it fetches and decodes too much |
 | Four times the buffer | 1.29 to 1.91, in 6 passes; it costs memory |
 | Fetching a successor's first slices while its parents are read | Kept; see below |
+
+## Prefetching successors
+
+Once a reader has requested all listed slices of its started segments, it asks for their tails. If a segment is sealed where its slices end, the reader lists the successors' slices and fetches
+them, and continues with the next generation. A started segment still subscribes, and takes each fetch whose slice its container lists again.
+
+| Decision | Reason | Alternative |
+| --- | --- | --- |
+| A cache of fetches, beside the unchanged cursors | Order, cuts, expiry and errors keep their one implementation | Starting successors early and holding their events, which touches all four |
+| A subscription on a separate connection without credit lists the slices | It receives no events, and every released server answers it | A new request, which is a wire change |
+| At most a third of the slice budget, which the slices that may always be fetched and decoded disregard | The reader behaves like one with a smaller buffer, so no read waits for a prefetch to be released. A slice above the budget can exceed it by that third more | Evicting prefetched slices, which fetches them twice |
+| Not in paced readers, group members or a node's shared read memory | A paced reader is ahead already, a member may not get the successor, and other readers would wait for shared memory | |
+
+| Run | Without | With |
+| --- | --- | --- |
+| 150 ms GETs, 50,000 events/s, passes of about 60 MB and two or three generations, alternating in one process on 10 saturated cores; the regions differ | 842 to 1,555 ms, mean 1,218, in 7 passes | 491 to 820 ms, mean 681, in 6 passes |
+| `bench replay --rate 200000 --warmup 30s --duration 12s` on 11 Intel cores of a busy machine | 0.91 GB/s, from the earlier trace | 0.93 GB/s in one run; passes of 0.67 to 1.70 |
+
+In the first run, a pass waited for the object store once instead of once in each generation, and all 71 prefetched slices were used. In the second, 1.08 bytes were fetched per stored byte.
+
+**The second run shows no gain, so 1 GB/s is not established.** It was neither traced nor alternated. Its passes became faster with time and the nodes and the generator used 7 of the 11 cores, so compilation
+and CPU may be the limit there; that is a guess. Two attempts to alternate at that rate completed one pass each, on saturated cores, and show nothing.
 
 ## The generator during a replay
 
