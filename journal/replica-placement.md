@@ -42,6 +42,8 @@ A failed replica is replaced as before, except that journals under 45% come last
 - Adjacent extents are merged, so one can exceed the free space of every node. Each target would take a part, refuse the rest, and keep that part for nothing. The extent is now divided where the copy stopped.
 - A node that refused one copy was avoided for all extents in the next round, so those that it held were copied to other nodes. It now keeps them.
 
+Among journals under 45%, those that accept the most bytes come first, and [nodes that have refused come last](bugs/repair-skips-large-journal.md).
+
 ## Results
 
 In the simulator: the percentage of `nodes / 3 × capacity × 0.65` that was appended before the first paced or refused batch, over seeds 1 to 3. The clusters have three zones, and journals of

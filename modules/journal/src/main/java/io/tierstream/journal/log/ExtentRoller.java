@@ -296,7 +296,7 @@ final class ExtentRoller implements ReplicaStream.Listener {
 
     /** A log that is short of space moves only by a plan. Otherwise all such logs would roll to the emptiest node. */
     private static boolean isAnyShort(List<Integer> nodeIds, Map<Integer, JournalLoad> loads) {
-        return nodeIds.stream().anyMatch(nodeId -> ReplicaBalancer.computeShortageBytes(loads.get(nodeId)) > 0);
+        return nodeIds.stream().anyMatch(nodeId -> ReplicaBalancer.isShort(loads.get(nodeId)));
     }
 
     private static List<Integer> getNodeIds(@Nullable Extent extent) {

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the nodes that hold an extent. They are in distinct zones, and a slot stays vacant rather than share a zone. Only
@@ -74,14 +75,14 @@ final class Placement {
     }
 
     /**
-     * Returns the journal nodes in the order of {@link #chooseNodes}, except that those which are short of space are last, the
-     * emptiest first.
+     * Returns the journal nodes in the order of {@link #chooseNodes}, except that those which are short of space are last, in
+     * descending order of the bytes that they still accept.
      */
     static List<Integer> rankBySpace(
             ClusterView view, List<Integer> preferredNodeIds, long seed, Map<Integer, JournalLoad> loads) {
         return listJournalMembers(view).stream()
-                .sorted(Comparator.comparingLong((Member member) -> ReplicaBalancer.computeShortageBytes(
-                                loads.get(member.node().nodeId())))
+                .sorted(Comparator.comparingLong((Member member) ->
+                                computeSpaceRank(loads.get(member.node().nodeId())))
                         .thenComparing(createComparator(preferredNodeIds, seed)))
                 .map(member -> member.node().nodeId())
                 .toList();
@@ -155,6 +156,12 @@ final class Placement {
         return Comparator.comparingInt((Member member) -> computeRank(preferredNodeIds, member))
                 .thenComparingLong(member ->
                         new SplittableRandom(seed * 65_599 + member.node().nodeId()).nextLong());
+    }
+
+    private static long computeSpaceRank(@Nullable JournalLoad load) {
+        return load != null && ReplicaBalancer.isShort(load)
+                ? -ReplicaBalancer.computeUsableBytes(load)
+                : Long.MIN_VALUE;
     }
 
     private static int computeRank(List<Integer> preferredNodeIds, Member member) {

@@ -9,6 +9,7 @@ import io.tierstream.protocol.model.Extent;
 import io.tierstream.protocol.model.Extent.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
@@ -32,6 +33,9 @@ final class Repairer {
     /** The nodes that refused a copy in the previous round. They keep the extents that they hold, and get no others. */
     private Set<Integer> refusingNodeIds = Set.of();
 
+    /** The nodes that have refused since the refusals began, the latest last. They rank last, so every candidate is tried in turn. */
+    private final List<Integer> refusalOrder = new ArrayList<>();
+
     Repairer(LogContext context, ExtentRegister register, EntryFetcher fetcher) {
         this.context = context;
         this.register = register;
@@ -45,7 +49,9 @@ final class Repairer {
     private List<Integer> chooseNodes(Extent extent) {
         long seed = Placement.createSeed(context.containerId, extent.extentId());
         List<Integer> preferredNodeIds = new ArrayList<>(extent.getNodeIds());
-        preferredNodeIds.addAll(Placement.rankBySpace(context.getView(), List.of(), seed, context.getJournalLoads()));
+        Placement.rankBySpace(context.getView(), List.of(), seed, context.getJournalLoads()).stream()
+                .sorted(Comparator.comparingInt(refusalOrder::indexOf))
+                .forEach(preferredNodeIds::add);
         return Placement.chooseNodes(
                 context.getView(),
                 extent.replicationFactor(),
@@ -164,6 +170,11 @@ final class Repairer {
 
         private void finish() {
             avoidedNodeIds = failedNodeIds;
+            if (refusingNodeIds.isEmpty() && failedTargetNodeIds.isEmpty()) {
+                refusalOrder.clear();
+            }
+            refusalOrder.removeAll(failedTargetNodeIds);
+            refusalOrder.addAll(failedTargetNodeIds);
             refusingNodeIds = failedTargetNodeIds;
             scheduleRound();
         }

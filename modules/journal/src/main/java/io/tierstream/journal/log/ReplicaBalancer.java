@@ -69,9 +69,14 @@ final class ReplicaBalancer {
         this.nextSampleNanos = sampleNanos + context.config.replicaTimeoutNanos();
     }
 
-    /** Returns by how many bytes a journal is short of space, or 0 if it is not or {@code load} is unknown. */
-    static long computeShortageBytes(@Nullable JournalLoad load) {
-        return load == null ? 0 : Math.max(0, -createSpace(load, 0).computeBytesAboveLevel(SHORT_PERCENT));
+    /** Returns whether a journal is short of space, or false if {@code load} is unknown. */
+    static boolean isShort(@Nullable JournalLoad load) {
+        return load != null && createSpace(load, 0).computeBytesAboveLevel(SHORT_PERCENT) < 0;
+    }
+
+    /** Returns the free bytes above the final reserve, which may be negative. */
+    static long computeUsableBytes(JournalLoad load) {
+        return createSpace(load, 0).computeBytesAboveLevel(Space.FINAL_RESERVE_PERCENT);
     }
 
     /** Returns whether the log has left the local journal for lack of space, and must not return yet. */
