@@ -32,6 +32,9 @@ final class ContainerLoad {
     /** The placement weight of the owner, from 0 to 1. */
     double storeWeight = 1;
 
+    /** The {@link #storeWeight} that the load last followed without a limit on moves. Set by the {@link ContainerPacker}. */
+    double balancedWeight = 1;
+
     /** The load that the loop handles for each unit of CPU, relative to the other containers. */
     double relativeEfficiency = 1;
 

@@ -38,7 +38,7 @@ final class ContainerPacker {
     enum Activation {
         NONE,
         FEW,
-        /** The active containers or their stores have grown by more than {@link #MAX_SMALL_GROWTH_RATIO}. */
+        /** The active containers or their stores have grown by more than {@link #MAX_SMALL_GROWTH_RATIO}, or such a store still recovers. */
         MANY
     }
 
@@ -82,7 +82,33 @@ final class ContainerPacker {
             activateContainer(target);
             activated = true;
         }
-        return detectLargeGrowth(stores) ? Activation.MANY : activated ? Activation.FEW : Activation.NONE;
+        boolean grown = detectLargeGrowth(stores);
+        boolean recovered = detectRecoveryStep(stores, steady);
+        // As for an added store, the others gain too little from the recovery of one of many.
+        if (grown || (recovered && previousStoreCount > (previousStoreCount - 1) * MAX_SMALL_GROWTH_RATIO)) {
+            return Activation.MANY;
+        }
+        return activated ? Activation.FEW : Activation.NONE;
+    }
+
+    /**
+     * Returns whether the weight of a store that has lost load has risen by another step. A recovery can take minutes, and has few
+     * steps. A weight that only varies has none, since the load does not follow its fall.
+     */
+    private static boolean detectRecoveryStep(List<Store> stores, boolean steady) {
+        boolean risen = false;
+        for (Store store : stores) {
+            for (ContainerLoad container : store.containers()) {
+                double stepWeight = Math.min(1, container.balancedWeight * Placement.MAX_IMBALANCE_RATIO);
+                if (!steady || store.isSlow() || container.use != Use.ACTIVE) {
+                    container.balancedWeight = store.weight();
+                } else if (container.balancedWeight < 1 && store.weight() >= stepWeight) {
+                    container.balancedWeight = store.weight();
+                    risen = true;
+                }
+            }
+        }
+        return risen;
     }
 
     /** Compares with the previous round. A store that has ceased to be slow counts as added, since its load has left. */
