@@ -13,4 +13,4 @@ The large one, 35% free, received nothing, and 2,155 and 3,076 events in two run
 **Fix.** Journals under 45% rank by their bytes above the final reserve. Nodes that have refused rank last, in the order of their refusals, until two rounds have had none.
 Every candidate is thus tried, also without loads, as under a leader of level 4.
 
-**Test.** `RepairTargetTest` has a case for each cause.
+**Test.** `RepairTargetTest` has a case for each cause. In one rerun on processes, all 127,935 events were in three zones within 4 s.
