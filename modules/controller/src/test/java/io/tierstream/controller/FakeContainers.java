@@ -61,9 +61,6 @@ final class FakeContainers {
     /** The cost bytes per second of each key, in every stream. */
     final NavigableMap<Bytes, Double> keyLoads = new TreeMap<>();
 
-    /** Replaces {@link #keyLoads} for the streams of these names. */
-    final Map<String, NavigableMap<Bytes, Double>> keyLoadsByStream = new TreeMap<>();
-
     IntToLongFunction commitLatencyNanos = _ -> 0;
     IntUnaryOperator cpuPercent = containerId -> (int) Math.min(100, getLoad(containerId) / LOAD_PER_CPU_PERCENT);
     boolean acceptsSplits = true;
@@ -136,7 +133,9 @@ final class FakeContainers {
     }
 
     double getLoad(SegmentInfo segment) {
-        return getKeyLoads(segment).values().stream().mapToDouble(load -> load).sum();
+        return getKeyLoads(segment.range()).values().stream()
+                .mapToDouble(load -> load)
+                .sum();
     }
 
     double getLoad(int containerId) {
@@ -256,7 +255,7 @@ final class FakeContainers {
             long eventCount = (long) (load * intervalNanos / 1e9 / (EVENT_BYTES + SegmentLoad.EVENT_COST_BYTES));
             if (eventCount > 0) {
                 double overload = load / segment.stream.config().segmentTargetBytesPerSecond();
-                List<Bytes> sample = sampleKeys(segment.info, load, Math.clamp((long) (96 * overload), 1, 768));
+                List<Bytes> sample = sampleKeys(segment.info.range(), load, Math.clamp((long) (96 * overload), 1, 768));
                 loads.add(new SegmentLoad(
                         segment.stream.streamId(),
                         segment.info.segmentId(),
@@ -278,12 +277,12 @@ final class FakeContainers {
     }
 
     /** Draws independent keys in proportion to their load. */
-    private List<Bytes> sampleKeys(SegmentInfo segment, double totalLoad, int sampleSize) {
+    private List<Bytes> sampleKeys(KeyRange range, double totalLoad, int sampleSize) {
         double[] positions =
                 world.getRandom().doubles(sampleSize, 0, totalLoad).sorted().toArray();
         List<Bytes> sample = new ArrayList<>();
         double cumulativeLoad = 0;
-        for (Map.Entry<Bytes, Double> entry : getKeyLoads(segment).entrySet()) {
+        for (Map.Entry<Bytes, Double> entry : getKeyLoads(range).entrySet()) {
             cumulativeLoad += entry.getValue();
             while (sample.size() < sampleSize && positions[sample.size()] < cumulativeLoad) {
                 sample.add(entry.getKey());
@@ -292,11 +291,7 @@ final class FakeContainers {
         return sample;
     }
 
-    private Map<Bytes, Double> getKeyLoads(SegmentInfo info) {
-        FakeSegment segment = segments.get(info.segmentId());
-        NavigableMap<Bytes, Double> loads =
-                segment == null ? keyLoads : keyLoadsByStream.getOrDefault(segment.stream.name(), keyLoads);
-        KeyRange range = info.range();
-        return range.end() == null ? loads.tailMap(range.start()) : loads.subMap(range.start(), range.end());
+    private Map<Bytes, Double> getKeyLoads(KeyRange range) {
+        return range.end() == null ? keyLoads.tailMap(range.start()) : keyLoads.subMap(range.start(), range.end());
     }
 }

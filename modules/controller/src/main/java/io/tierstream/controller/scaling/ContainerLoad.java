@@ -26,7 +26,7 @@ final class ContainerLoad {
     private final StreamCatalog catalog;
     private final Set<SegmentHistory> loadedSegments = new LinkedHashSet<>();
 
-    /** Set by the {@link ContainerPacker} and the {@link PriorityIsolator}. */
+    /** Set by the {@link ContainerPacker}. */
     Use use = Use.SPARE;
 
     /** The placement weight of the owner, from 0 to 1. */
@@ -62,8 +62,6 @@ final class ContainerLoad {
         ACTIVE,
         /** Its loaded segments move to the active containers. */
         DRAINING,
-        /** It receives only the load of high-priority streams. */
-        RESERVED,
         /** It has no load, or too little to be worth a move. */
         SPARE
     }
@@ -107,10 +105,6 @@ final class ContainerLoad {
             segment.referenceLoad = segment.smoothedLoad;
             referenceLoad += segment.smoothedLoad;
         }
-    }
-
-    boolean canActivate() {
-        return use == Use.SPARE || use == Use.DRAINING;
     }
 
     boolean isOnSlowStore() {

@@ -188,7 +188,7 @@ final class ContainerPacker {
 
     private static void activateContainer(Store store) {
         ContainerLoad container = store.readyContainers().stream()
-                .filter(ContainerLoad::canActivate)
+                .filter(candidate -> candidate.use != Use.ACTIVE)
                 .max(Comparator.comparingDouble(ContainerLoad::getLoad))
                 .orElseThrow();
         container.use = Use.ACTIVE;

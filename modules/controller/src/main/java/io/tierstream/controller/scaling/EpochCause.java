@@ -3,8 +3,6 @@ package io.tierstream.controller.scaling;
 /** Why the {@link ScalingPolicy} replaces segments, the most urgent first. The controller logs the count of each for every round. */
 enum EpochCause {
     SPLIT,
-    /** A move that separates the load of high-priority streams from that of others. */
-    PRIORITY,
     /** A move off a store whose weight is at most {@link ContainerLoad#MAX_SLOW_WEIGHT}. */
     SLOW_STORE,
     /** A move that empties a container of another store. */

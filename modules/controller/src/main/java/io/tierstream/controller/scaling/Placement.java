@@ -69,11 +69,8 @@ public final class Placement {
         boolean canActivate() {
             return weight > 0
                     && !suspect
-                    && containers.stream()
-                                    .filter(container -> !container.canActivate())
-                                    .count()
-                            < loopCount
-                    && readyContainers.stream().anyMatch(ContainerLoad::canActivate);
+                    && countActive() < loopCount
+                    && readyContainers.stream().anyMatch(container -> container.use != Use.ACTIVE);
         }
 
         boolean isSlow() {
@@ -252,7 +249,6 @@ public final class Placement {
         }
         List<ContainerLoad> preferred = new ArrayList<>(store.readyContainers);
         preferred.sort(Comparator.<ContainerLoad, Boolean>comparing(container -> container.use != Use.ACTIVE)
-                .thenComparing(container -> container.use == Use.RESERVED)
                 .thenComparingInt(container -> -container.getSegmentCount()));
         int usedCount = Math.max(store.countActive(), segmentCount / ContainerDemand.MAX_SEGMENT_COUNT + 1);
         return Collections.min(

@@ -60,7 +60,6 @@ public final class ScalingPolicy {
     private final Placement placement;
     private final LoadTracker loads;
     private final LoadChangeDetector changes;
-    private final PriorityIsolator isolator;
     private final ContainerPacker packer;
     private final LoadBalancer balancer;
     private final SplitRefusalMonitor refusals;
@@ -89,7 +88,6 @@ public final class ScalingPolicy {
         this.placement = placement;
         this.loads = new LoadTracker(catalog, placement, pollIntervalNanos, nowNanos);
         this.changes = new LoadChangeDetector(pollIntervalNanos);
-        this.isolator = new PriorityIsolator(catalog, pollIntervalNanos);
         this.packer = new ContainerPacker(pollIntervalNanos);
         this.balancer = new LoadBalancer(catalog, pollIntervalNanos);
         this.mergeDelayNanos = config.mergeDelay().toNanos();
@@ -126,12 +124,10 @@ public final class ScalingPolicy {
             return List.of();
         }
         changes.runRound(placement.getStores());
-        isolator.updateReservation(placement.getStores());
         balancer.onContainersPacked(packer.runRound(placement.getStores(), changes.isSteady()));
         List<ContainerLoad> targets = placement.listTargetContainers();
         Map<EpochCause, List<StartEpoch>> epochs = new EnumMap<>(EpochCause.class);
         epochs.put(EpochCause.SPLIT, planSplits(targets, nowNanos));
-        epochs.put(EpochCause.PRIORITY, isolator.planMoves(placement.getStores(), targets, replacedIds));
         List<ContainerLoad> reportingTargets = targets.stream()
                 .filter(container -> loads.hasRecentReport(container.containerId, nowNanos))
                 .toList();
@@ -248,9 +244,7 @@ public final class ScalingPolicy {
             load += parentLoad;
         }
         ContainerLoad origin = placement.getContainer(parents.getFirst().info().containerId());
-        return createEpoch(
-                parents,
-                Placement.placeParts(isolator.selectTargets(parents.getFirst(), targets), origin, parts, load));
+        return createEpoch(parents, Placement.placeParts(targets, origin, parts, load));
     }
 
     /** Returns the first of the consecutive cold segments that end with {@code segment}. */
