@@ -219,9 +219,24 @@ behind the surge's connections: the longest waits were in `client_queue`, for up
 **Not adopted: a strict start.** The tolerated delay began at 0.5 ms and the CPU limit at 55%, and both rose to their usual values in 8 s. It is the only variant in which dispatch held the split burst, at 22 to 28% less
 throughput with seed 17. With only the lower delay, the upload of `ConnectionSurgeTest` fell below half of the disk's rate. The lower CPU limit would also hold back a stream that starts at its full rate, since a loaded loop uses about 70% at any rate.
 
+## A container of its own for dispatch
+
+`fa62c762` reserved one container for the load of high-priority streams, and `0658b77e` removed it. These are alternating runs on a quiet 32-core machine, against `e3435d2c`, with seeds 5, 17 and 29.
+Each cell has the p99 in ms. The first run without it lost 0.2 cores to steal.
+
+| Phase | Dispatch, shared | Dispatch, separate | Steady, shared | Steady, separate |
+| --- | --- | --- | --- | --- |
+| Cold readers | 17, 12, 14 | 16, 16, 14 | 28, 15, 18 | 18, 19, 14 |
+| Split burst | 29, 20.5, 25 | 27, 33, 47 | 32, 28, 30 | 27, 40, 38 |
+| Large events | 41, 15, 10 | 11, 16, 10 | 29, 9, 9 | 10, 11, 9 |
+| Reconnects | 19.7, 9, 8 | 15, 6, 9 | 14, 6, 7 | 10, 7, 8 |
+| Backlogs | 155, 13, 18 | 52, 72, 58 | 85, 18, 22 | 55, 113, 119 |
+
+**The guess that the shared log was the obstacle was wrong.** Separation gained nothing in the three light phases, and made both streams worse beside the two uploads. The stages of dispatch were not traced.
+The probable cause is that a container restrains a surge only for streams in that container, while all logs share the replicas' loops and the one disk. A restraint for the whole node would have to come first.
+
 ## Open
 
-- **Dispatch shares a loop and a log with the disturbance.** A container of its own for high-priority streams would avoid the container's stage in each phase above, and the moves of its segment. It was not built.
 - A container starts new connections in arrival order. A moved segment's writers can wait behind thousands, which probably explains the waits of 100 to 200 ms among reconnects.
 - **Events of several MB are not fragmented.** The gate admits one at a time to a container, but each still occupies its log and the replicas in one piece. Their outliers are loop steps of 5 to 30 ms, and syncs of up to 34 ms.
 - A surge inside a stream that has a steady rate keeps that stream's limit, 40 ms of its rate ([fleet.md](fleet.md) has the reason).

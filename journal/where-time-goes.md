@@ -223,3 +223,39 @@ It belongs to the platform, and was not changed to test that.
 
 The balancer now limits its moves, and logs replace journal replicas by their write rates. Both have met 24 servers of varying speed only in the simulator, and one machine has no network that queues packets.
 At 2,000,000 events/s, do the segments settle, do the journals write evenly, and what is the p99 beside that of `8798e18f` and of a bare round trip in the same minutes?
+
+## 24 servers, after the changes of placement
+
+`63f9822c` and `8798e18f` alternated on one cluster: 24 servers and 16 generators with 8 cores each, and six emulators with writes of 300 ms and reads of 30. Each run had fresh nodes, and measured 80 s after 50.
+All six passed the full rate, and verified 235 million events each. Before each, with the nodes stopped, every server sent 91 MB/s in paced writes for 8 s, while every generator timed round trips to every server.
+Each cell has the three runs, and machine rows are of the median server.
+
+| | `63f9822c` | `8798e18f` |
+| --- | --- | --- |
+| Append: median; p99 in ms | 18, 20, 21; 155, 163, 123 | 20, 19, 22; 131, 82, 105 |
+| **The limit**: one bare round trip, median; p99 | 3.1, 2.5, 2.4; 45, 41, 33 | 2.0, 2.1, 2.5; 41, 28, 49 |
+| Worst window's p99; longest wait | 183, 222, 203; 1,327, 3,883, 721 | 342, 281, 164; 2,703, 1,778, 786 |
+| Generators' own p99: half; the last | 64, 76, 104; 319, 379, 240 | 92, 71, 93; 500, 151, 161 |
+| Dispatch p99, from the first generator; that one's steal in cores | 281, 301, 78; 4.5, 4.3, 0.7 | 116, 56, 66; 2.9, 0.3, 0.6 |
+| `client_queue`, median; p99 | 10, 11, 12; 62, 75, 32 | 11, 10, 12; 42, 24, 27 |
+| `container` | 1.0, 1.1, 1.2; 11, 14, 18 | 1.1, 1.0, 1.3; 15, 10, 18 |
+| `replica` | 2.7, 3.0, 3.2; 21, 27, 41 | 3.2, 3.0, 3.7; 33, 21, 36 |
+| `sync` | 1.8, 1.9, 2.0; 11, 15, 19 | 1.8, 1.8, 2.1; 15, 11, 17 |
+| `result` | 5.5, 5.9, 6.2; 98, 99, 55 | 6.2, 5.8, 6.4; 73, 45, 51 |
+| Computing: cores in the node | 1.1, 1.1, 1.1 | 1.1, 1.1, 1.1 |
+| Sending: cores in the kernel; MB/s | 1.7, 1.7, 1.7; 89, 97, 90 | 1.7, 1.7, 1.7; 94, 96, 91 |
+| On disk, MB/s: the median server; the busiest | 62, 59, 59; **67, 71, 66** | 55, 56, 57; 107, 112, 98 |
+| Waiting: cores idle; stolen | 4.8, 4.5, 4.1; 0.5, 0.7, 0.9 | 4.4, 4.4, 4.1; 0.9, 0.6, 1.2 |
+| Epochs, from the start of the measured time until just after the load | 302, 360, 170 | 685, 437, 550 |
+| Why the last were last: that generator's steal in cores | 4.5, 4.3, 2.4 | 0.4, 2.0, 2.6 |
+
+**The journals now write evenly.** The busiest takes 1.1 to 1.2 times the median's bytes, instead of 1.7 to 2.0, after 35 to 93 replacements of replicas.
+
+**The balancer settles, apart from slow stores.** By the controller's log, the load was steady for 72, 55 and 68 s. In those times, 0, 1 and 1 of the 400 segments moved for an imbalance, and 94, 144 and 84 left stores
+of a weight up to 0.35, which is 20 to 40% of the segments a minute. The counts of epochs above also include the packing that begins when the load ends.
+
+**The p99 has not improved, and was worse in each pair.** In the first two, one generator lost over half of its cores to other tenants, and the median generator's p99 was lower or about equal. In the third, that was higher too,
+by 11 ms. So these runs show neither a gain nor a loss of latency, and a cost of the limited balancing is not excluded.
+
+What stands in the way is the network and the hosts: one bare round trip has a p99 of 28 to 55 ms, and an append needs two. The rule of 2.5 round trips allows 111, 102 and 83 ms, which is missed too.
+The median generator is within it in two runs of three.
