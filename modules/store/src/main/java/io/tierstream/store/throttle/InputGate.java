@@ -173,7 +173,7 @@ public final class InputGate {
         }
         postponedBytesByInput.put(input, byteCount);
         postponedBytes += byteCount;
-        turns.pauseInput(input, flow, byteCount, byteCount, false);
+        turns.postponeInput(input, flow, byteCount);
         return true;
     }
 

@@ -99,6 +99,12 @@ final class TurnQueue {
         pause.plainBytes += plainBytes;
     }
 
+    /** Pauses a connection before a request. It follows the others of its lane, which new connections would otherwise starve. */
+    void postponeInput(Input input, Lane lane, long requestBytes) {
+        pauseInput(input, lane, requestBytes, requestBytes, false);
+        lane.inputs.addLast(input);
+    }
+
     boolean isEmpty() {
         return pauses.isEmpty();
     }

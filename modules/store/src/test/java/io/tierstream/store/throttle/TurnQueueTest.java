@@ -65,8 +65,24 @@ class TurnQueueTest {
         assertThat(resumedNames).containsExactly("backlog");
     }
 
+    @Test
+    void resumesPostponedConnectionsAfterAllEarlierOnes() {
+        var lane = new LimitedLane(Long.MAX_VALUE);
+        pauseInput("backlog", lane);
+        queue.postponeInput(createInput("first"), lane, READ_BYTES);
+        queue.postponeInput(createInput("second"), lane, READ_BYTES);
+
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(resumedNames).containsExactly("backlog", "first", "second");
+    }
+
     private void pauseInput(String name, TurnQueue.Lane lane) {
-        var input = new InputGate.Input() {
+        queue.pauseInput(createInput(name), lane, READ_BYTES, READ_BYTES, true);
+    }
+
+    private InputGate.Input createInput(String name) {
+        return new InputGate.Input() {
             @Override
             public void setReadPaused(boolean paused) {
                 if (!paused) {
@@ -79,6 +95,5 @@ class TurnQueueTest {
                 notifiedNames.add(name);
             }
         };
-        queue.pauseInput(input, lane, READ_BYTES, READ_BYTES, true);
     }
 }
