@@ -314,7 +314,8 @@ public final class RangePartition {
         return fetchStart().thenCompose(first -> {
             Numbering numbering = topic.findNumberingOf(offset);
             if (numbering == null) {
-                return findStart().thenApply(Optional::of);
+                Numbering expired = getStream().getTopic().findNumberingOf(offset);
+                return expired == null ? findStart().thenApply(Optional::of) : searchExpired(first, expired, offset);
             }
             long endMicros = topic.getEndMicros(numbering);
             if (endMicros == Long.MAX_VALUE) {
@@ -334,13 +335,30 @@ public final class RangePartition {
     private CompletableFuture<Optional<RankCut>> searchFromStart(
             Layout first, Numbering numbering, long offset, TimeRank high) {
         long fromMicros = Math.max(numbering.fromMicros(), first.expiryTimeMicros());
-        PrefixTopic prefixTopic = getStream().findOwnPrefixTopic();
         return searchAfter(fromMicros, offset, high)
-                .thenCompose(found -> found.isEmpty()
-                                && prefixTopic != null
-                                && first.stream().getTopic().hasOnlyOtherKeysExpired(prefixTopic, streamIndex, offset)
+                .thenCompose(found -> found.isEmpty() && hasOnlyOtherKeysExpired(first, offset)
                         ? findRetainedTime(fromMicros).thenApply(Optional::of)
                         : completedFuture(found));
+    }
+
+    /**
+     * Returns the first retained position for an {@code offset} of a {@code numbering} that has expired entirely, unless more events
+     * precede that position than the offset. A restore's numbering omits the ancestors of the restored segments, so its count is a
+     * lower bound.
+     */
+    private CompletableFuture<Optional<RankCut>> searchExpired(Layout first, Numbering numbering, long offset) {
+        return findRetainedTime(Long.MIN_VALUE).thenApply(cut -> {
+            long minExpiredCount = cut.offset() - cut.numbering().originOffset();
+            return offset - numbering.originOffset() >= minExpiredCount || hasOnlyOtherKeysExpired(first, offset)
+                    ? Optional.of(cut)
+                    : Optional.empty();
+        });
+    }
+
+    private boolean hasOnlyOtherKeysExpired(Layout first, long offset) {
+        PrefixTopic prefixTopic = getStream().findOwnPrefixTopic();
+        return prefixTopic != null
+                && first.stream().getTopic().hasOnlyOtherKeysExpired(prefixTopic, streamIndex, offset);
     }
 
     /** Searches over time for a rank shortly before {@code offset}. Interpolation and bisection alternate, since loads are uneven. */

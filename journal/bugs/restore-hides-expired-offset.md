@@ -1,0 +1,19 @@
+# After a restore, a Kafka consumer skips expired records without an error
+
+**Partly open.** **Found by** a model tester of the fixes for lost data. The last release has the same code.
+
+**Symptom.** A group had committed offset 10 of 100. After a restore and a truncation, a fetch at 10 returned record 150 instead of `OFFSET_OUT_OF_RANGE`.
+
+**Cause.** Once all events of an offset's numbering had expired, `RangePartition` continued at the first retained event, whatever lay between.
+
+**Fix.** A restore's numbering counts from the first events of the restored segments. The first retained offset minus its origin is therefore a lower bound of the expired
+events, and an old offset with a lower count is refused. A prefix topic still continues if only other keys' events have expired. No stored field is needed.
+
+**Still open.** The bound omits the ancestors of the restored segments. If a partition had split or merged before the restore, a consumer can skip as many expired events as those had,
+without an error. It can also skip as many as it had read of the events that the restore lost. The first needs each partition's count of those ancestors, stored by the restore, which is a format change.
+
+**Rejected.** Refusing every offset of an expired numbering. A group that had read everything would reset to the end, and [skip retained records](prefix-group-expires-behind-gap.md).
+
+**Cost.** A consumer of a prefix topic whose last record was renumbered can get the error although it had read that record, once other keys' later events have expired too.
+
+**Tests.** `RestoredOffsetTest`. Its `refusesAnExpiredOffsetOfAStreamThatHasScaledBeforeTheRestore` is expected to fail.
