@@ -8,10 +8,13 @@
 
 **Fix.** `ContainerFence` restarts the timer at each answered request with which an attempt gets further than all earlier ones.
 
+**That was not enough**, as a model tester of the fixes for lost data showed on real processes. The first test delayed neither uploads nor "not found". `BucketGuard` had its own fixed 10 s for its first
+reading of the owner records, and a container counted such a reading as one request. Each answered read of an owner record now restarts both timers, by the same rule.
+
 **Rejected.** Restarting it at every answer. A comparison that repeats its first request and always fails at a later one would never time out.
 
-**Tests.** `RollbackEvidenceTest.oldCopiesListNoStreamsIfTheBucketIsSlow` and `restartedClusterServesIfOnlyListingsAreAnswered`.
+**Tests.** `RollbackEvidenceTest.oldCopiesListNoStreamsIfTheBucketIsSlow`, `oldCopiesListNoStreamsIfReadingTheOwnerRecordsExceedsTheTimeout` and `restartedClusterServesIfOnlyListingsAreAnswered`.
 
 **Cost.** After a start of all stores on a slow bucket, the cluster serves only after the comparison, instead of after 10 s.
 
-**Limit.** One request that takes over 10 s is still an outage, as the [proof](../stale-controller-log.md#all-directories-are-old) shows for any finite wait.
+**Limit.** One request that takes over 10 s is still an outage, as the [proof](../stale-controller-log.md#all-directories-are-old) shows for any finite wait. The probe of conditional writes is two requests that count as one.

@@ -10,6 +10,7 @@ import io.tierstream.protocol.model.TierstreamException;
 import io.tierstream.protocol.runtime.Service;
 import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
+import io.tierstream.testkit.Latency;
 import io.tierstream.testkit.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.List;
@@ -106,6 +107,15 @@ class RollbackEvidenceTest {
         rollBackAllDirectories();
         cluster.getObjectStore().setListingDelay(_ -> Duration.ofSeconds(8));
         cluster.getObjectStore().setReadDelay(_ -> Duration.ofSeconds(3).toNanos());
+        scenario.startCluster(cluster);
+
+        assertListIsCurrentOrRefused(scenario.getAdmin().listStreams());
+    }
+
+    @Test
+    void oldCopiesListNoStreamsIfReadingTheOwnerRecordsExceedsTheTimeout() {
+        rollBackAllDirectories();
+        cluster.getObjectStore().setLatency(Latency.between(Duration.ofSeconds(6), Duration.ofSeconds(6)));
         scenario.startCluster(cluster);
 
         assertListIsCurrentOrRefused(scenario.getAdmin().listStreams());

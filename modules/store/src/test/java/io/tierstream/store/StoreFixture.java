@@ -152,7 +152,7 @@ abstract class StoreFixture {
         }
 
         @Override
-        public CompletableFuture<Void> checkOwner(long ownerEpoch) {
+        public CompletableFuture<Void> checkOwner(long ownerEpoch, Runnable answerListener) {
             return CompletableFuture.completedFuture(null);
         }
 

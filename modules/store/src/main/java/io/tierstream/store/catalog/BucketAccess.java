@@ -8,8 +8,12 @@ public interface BucketAccess {
     /** Returns the bucket for the container owner with {@code ownerEpoch}. */
     ObjectStore openBucket(long ownerEpoch);
 
-    /** Reads the owner record, and fails unless the container owner with {@code ownerEpoch} may change the bucket. */
-    CompletableFuture<Void> checkOwner(long ownerEpoch);
+    /**
+     * Reads the owner record, and fails unless the container owner with {@code ownerEpoch} may change the bucket.
+     *
+     * @param answerListener runs after each answered read, on any thread
+     */
+    CompletableFuture<Void> checkOwner(long ownerEpoch, Runnable answerListener);
 
     /**
      * Makes this cluster the owner of the bucket, if that has neither an owner nor a history. Fails unless it has had an owner,

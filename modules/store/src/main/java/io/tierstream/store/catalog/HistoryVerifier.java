@@ -72,7 +72,7 @@ final class HistoryVerifier {
     }
 
     private CompletableFuture<Void> checkOwner(long ownerEpoch) {
-        return context.bucket().sendRequest(() -> access.checkOwner(ownerEpoch));
+        return context.bucket().sendRequest(() -> access.checkOwner(ownerEpoch, context.bucket()::reportAnswer));
     }
 
     private CompletableFuture<String> verifyManifest(ManifestKey key) {

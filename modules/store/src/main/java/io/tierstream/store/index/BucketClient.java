@@ -49,6 +49,15 @@ public final class BucketClient {
         answerListener = listener;
     }
 
+    /** Reports an answer to one step of a request that has several. Thread-safe. */
+    public void reportAnswer() {
+        loop.execute(() -> {
+            if (!closed) {
+                answerListener.run();
+            }
+        });
+    }
+
     /** Reads a range, and decodes it on a worker. A failure of {@code decoder} repeats the request too. */
     public <T> CompletableFuture<T> readRange(String key, long offset, int length, Function<ByteBuf, T> decoder) {
         return sendRequest(() -> decodeContent(objectStore.getRange(key, offset, length), decoder));

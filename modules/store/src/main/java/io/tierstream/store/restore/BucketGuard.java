@@ -81,6 +81,11 @@ public final class BucketGuard implements BucketAccess {
     // Confined to the loop.
     private boolean stopped;
 
+    /** The answered reads of the present attempt at the first check, and of the one that got furthest. */
+    private int answerCount;
+
+    private int maxAnswerCount;
+
     private record Reading(long number, BucketOwner owner) {}
 
     /**
@@ -117,7 +122,7 @@ public final class BucketGuard implements BucketAccess {
         extraBuckets.forEach(extra -> extra.onViewChanged(view));
         if (clusterId.isEmpty()) {
             clusterId = view.clusterId();
-            loop.schedule(FIRST_CHECK_TIMEOUT_NANOS, () -> startingUp = false);
+            restartFirstCheckTimeout();
             checkPeriodically();
         }
     }
@@ -128,8 +133,8 @@ public final class BucketGuard implements BucketAccess {
     }
 
     @Override
-    public CompletableFuture<Void> checkOwner(long ownerEpoch) {
-        return new ContainerBucket(Generations.getGeneration(ownerEpoch)).checkOwner();
+    public CompletableFuture<Void> checkOwner(long ownerEpoch, Runnable answerListener) {
+        return new ContainerBucket(Generations.getGeneration(ownerEpoch)).checkOwner(answerListener);
     }
 
     @Override
@@ -176,7 +181,7 @@ public final class BucketGuard implements BucketAccess {
             return CompletableFuture.failedFuture(new TierstreamException(
                     ErrorCode.UNAVAILABLE, "the node has no view of clusterId=%s".formatted(expectedClusterId)));
         }
-        return examineOwner().thenApply(owner -> {
+        return examineOwner(() -> {}).thenApply(owner -> {
             if (!allowsRunning(owner)) {
                 throw createRefusal(owner);
             }
@@ -215,9 +220,13 @@ public final class BucketGuard implements BucketAccess {
     }
 
     private CompletableFuture<BucketOwner> refreshOwner() {
+        return refreshOwner(() -> {});
+    }
+
+    private CompletableFuture<BucketOwner> refreshOwner(Runnable answerListener) {
         long number = readingCount.incrementAndGet();
         return getKnownOwner()
-                .refetchLatest(bucket)
+                .refetchLatest(bucket, answerListener)
                 .thenCompose(owner -> probeService(owner).thenApply(_ -> owner))
                 .thenApply(owner -> {
                     if (!owner.equals(BucketOwner.NONE)) {
@@ -274,16 +283,34 @@ public final class BucketGuard implements BucketAccess {
         });
     }
 
-    private CompletableFuture<BucketOwner> examineOwner() {
-        return refreshOwner()
+    private CompletableFuture<BucketOwner> examineOwner(Runnable answerListener) {
+        return refreshOwner(answerListener)
                 .thenCompose(owner -> owner.equals(BucketOwner.NONE) && !ownerSeen && !emptyBucketSeen
                         ? examineOwnerlessBucket()
                         : CompletableFuture.completedFuture(owner));
     }
 
+    private void restartFirstCheckTimeout() {
+        int startAnswerCount = maxAnswerCount;
+        loop.schedule(FIRST_CHECK_TIMEOUT_NANOS, () -> {
+            if (maxAnswerCount == startAnswerCount) {
+                startingUp = false;
+            }
+        });
+    }
+
+    /** A slow bucket is no outage. An attempt that only repeats the reads of an earlier one must not extend the timeout. */
+    private void countAnswer() {
+        if (firstCheckPending && startingUp && ++answerCount > maxAnswerCount) {
+            maxAnswerCount = answerCount;
+            restartFirstCheckTimeout();
+        }
+    }
+
     /** An outage decides nothing, so the node serves from its journal meanwhile. */
     private void checkPeriodically() {
-        var _ = examineOwner()
+        answerCount = 0;
+        var _ = examineOwner(() -> loop.execute(this::countAnswer))
                 .whenComplete((owner, error) -> loop.execute(() -> {
                     if (stopped) {
                         return;
@@ -440,18 +467,20 @@ public final class BucketGuard implements BucketAccess {
                     .toArray(CompletableFuture<?>[]::new));
         }
 
-        CompletableFuture<Void> checkOwner() {
-            return fetchPermittingOwner().thenAccept(_ -> {});
+        CompletableFuture<Void> checkOwner(Runnable answerListener) {
+            return refreshOwner(answerListener).thenAccept(this::requirePermittingOwner);
         }
 
         private CompletableFuture<BucketOwner> fetchPermittingOwner() {
-            return refreshOwner().thenApply(owner -> {
-                if (!allowsChanges(owner)) {
-                    containerRefused = true;
-                    throw createRefusal(owner);
-                }
-                return owner;
-            });
+            return refreshOwner().thenApply(this::requirePermittingOwner);
+        }
+
+        private BucketOwner requirePermittingOwner(BucketOwner owner) {
+            if (!allowsChanges(owner)) {
+                containerRefused = true;
+                throw createRefusal(owner);
+            }
+            return owner;
         }
 
         /** A container whose epoch predates a restore is empty, so every object would be an orphan to it. */

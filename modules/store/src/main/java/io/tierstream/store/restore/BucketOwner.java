@@ -29,20 +29,30 @@ record BucketOwner(long generation, String clusterId, boolean restoring) {
 
     /** Returns the last record of the bucket, which is this one or a later one. */
     CompletableFuture<BucketOwner> fetchLatest(ObjectStore objectStore) {
-        return fetchNext(objectStore)
-                .thenCompose(next -> next.map(owner -> owner.fetchLatest(objectStore))
-                        .orElseGet(() -> CompletableFuture.completedFuture(this)));
+        return fetchLatest(objectStore, () -> {});
     }
 
-    /** Like {@link #fetchLatest}, but reads this record again too. If it is gone, the bucket is read from its first record. */
-    CompletableFuture<BucketOwner> refetchLatest(ObjectStore objectStore) {
+    private CompletableFuture<BucketOwner> fetchLatest(ObjectStore objectStore, Runnable answerListener) {
+        return fetchNext(objectStore).thenCompose(next -> {
+            answerListener.run();
+            return next.map(owner -> owner.fetchLatest(objectStore, answerListener))
+                    .orElseGet(() -> CompletableFuture.completedFuture(this));
+        });
+    }
+
+    /**
+     * Like {@link #fetchLatest}, but reads this record again too. If it is gone, the bucket is read from its first record.
+     *
+     * @param answerListener runs after each answered request, on any thread
+     */
+    CompletableFuture<BucketOwner> refetchLatest(ObjectStore objectStore, Runnable answerListener) {
         if (generation <= 0) {
-            return NONE.fetchLatest(objectStore);
+            return NONE.fetchLatest(objectStore, answerListener);
         }
         return new BucketOwner(generation - 1, "", false)
-                .fetchLatest(objectStore)
+                .fetchLatest(objectStore, answerListener)
                 .thenCompose(latest -> latest.generation < generation
-                        ? NONE.fetchLatest(objectStore)
+                        ? NONE.fetchLatest(objectStore, answerListener)
                         : CompletableFuture.completedFuture(latest));
     }
 
