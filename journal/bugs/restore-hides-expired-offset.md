@@ -16,4 +16,4 @@ without an error. It can also skip as many as it had read of the events that the
 
 **Cost.** A consumer of a prefix topic whose last record was renumbered can get the error although it had read that record, once other keys' later events have expired too.
 
-**Tests.** `RestoredOffsetTest`. Its `refusesAnExpiredOffsetOfAStreamThatHasScaledBeforeTheRestore` is expected to fail.
+**Tests.** `ExpiredNumberingTest`. Its `refusesAnExpiredOffsetOfAStreamThatHasScaledBeforeTheRestore` is expected to fail.

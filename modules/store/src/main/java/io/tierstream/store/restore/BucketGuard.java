@@ -75,16 +75,12 @@ public final class BucketGuard implements BucketAccess {
     private volatile boolean emptyBucketSeen;
     private volatile boolean containerRefused;
     private volatile boolean probed;
+    private volatile boolean readAnswered;
     private volatile boolean startingUp = true;
     private volatile boolean firstCheckPending = true;
 
     // Confined to the loop.
     private boolean stopped;
-
-    /** The answered reads of the present attempt at the first check, and of the one that got furthest. */
-    private int answerCount;
-
-    private int maxAnswerCount;
 
     private record Reading(long number, BucketOwner owner) {}
 
@@ -122,7 +118,7 @@ public final class BucketGuard implements BucketAccess {
         extraBuckets.forEach(extra -> extra.onViewChanged(view));
         if (clusterId.isEmpty()) {
             clusterId = view.clusterId();
-            restartFirstCheckTimeout();
+            loop.schedule(FIRST_CHECK_TIMEOUT_NANOS, () -> startingUp = false);
             checkPeriodically();
         }
     }
@@ -156,8 +152,9 @@ public final class BucketGuard implements BucketAccess {
                 });
     }
 
+    /** Once the bucket has answered, only the containers' comparisons tell an outage from a slow bucket. */
     public FenceReport createFenceReport(@Nullable ClusterView view) {
-        return fenceRegistry.createReport(view, firstCheckPending && !startingUp);
+        return fenceRegistry.createReport(view, !readAnswered && !startingUp);
     }
 
     @Override
@@ -181,7 +178,7 @@ public final class BucketGuard implements BucketAccess {
             return CompletableFuture.failedFuture(new TierstreamException(
                     ErrorCode.UNAVAILABLE, "the node has no view of clusterId=%s".formatted(expectedClusterId)));
         }
-        return examineOwner(() -> {}).thenApply(owner -> {
+        return examineOwner().thenApply(owner -> {
             if (!allowsRunning(owner)) {
                 throw createRefusal(owner);
             }
@@ -219,14 +216,16 @@ public final class BucketGuard implements BucketAccess {
         return Objects.requireNonNull(lastReading.get()).owner();
     }
 
-    private CompletableFuture<BucketOwner> refreshOwner() {
-        return refreshOwner(() -> {});
+    private CompletableFuture<BucketOwner> readOwner(Runnable answerListener) {
+        return getKnownOwner().refetchLatest(bucket, () -> {
+            readAnswered = true;
+            answerListener.run();
+        });
     }
 
-    private CompletableFuture<BucketOwner> refreshOwner(Runnable answerListener) {
+    private CompletableFuture<BucketOwner> refreshOwner() {
         long number = readingCount.incrementAndGet();
-        return getKnownOwner()
-                .refetchLatest(bucket, answerListener)
+        return readOwner(() -> {})
                 .thenCompose(owner -> probeService(owner).thenApply(_ -> owner))
                 .thenApply(owner -> {
                     if (!owner.equals(BucketOwner.NONE)) {
@@ -283,34 +282,16 @@ public final class BucketGuard implements BucketAccess {
         });
     }
 
-    private CompletableFuture<BucketOwner> examineOwner(Runnable answerListener) {
-        return refreshOwner(answerListener)
+    private CompletableFuture<BucketOwner> examineOwner() {
+        return refreshOwner()
                 .thenCompose(owner -> owner.equals(BucketOwner.NONE) && !ownerSeen && !emptyBucketSeen
                         ? examineOwnerlessBucket()
                         : CompletableFuture.completedFuture(owner));
     }
 
-    private void restartFirstCheckTimeout() {
-        int startAnswerCount = maxAnswerCount;
-        loop.schedule(FIRST_CHECK_TIMEOUT_NANOS, () -> {
-            if (maxAnswerCount == startAnswerCount) {
-                startingUp = false;
-            }
-        });
-    }
-
-    /** A slow bucket is no outage. An attempt that only repeats the reads of an earlier one must not extend the timeout. */
-    private void countAnswer() {
-        if (firstCheckPending && startingUp && ++answerCount > maxAnswerCount) {
-            maxAnswerCount = answerCount;
-            restartFirstCheckTimeout();
-        }
-    }
-
     /** An outage decides nothing, so the node serves from its journal meanwhile. */
     private void checkPeriodically() {
-        answerCount = 0;
-        var _ = examineOwner(() -> loop.execute(this::countAnswer))
+        var _ = examineOwner()
                 .whenComplete((owner, error) -> loop.execute(() -> {
                     if (stopped) {
                         return;
@@ -467,20 +448,22 @@ public final class BucketGuard implements BucketAccess {
                     .toArray(CompletableFuture<?>[]::new));
         }
 
+        /** It changes nothing, so it omits the probe. The owner becomes the known one, which permits uploads, only after that. */
         CompletableFuture<Void> checkOwner(Runnable answerListener) {
-            return refreshOwner(answerListener).thenAccept(this::requirePermittingOwner);
+            return readOwner(answerListener)
+                    .thenCompose(owner -> allowsChanges(owner)
+                            ? CompletableFuture.completedFuture(null)
+                            : fetchPermittingOwner().thenAccept(_ -> {}));
         }
 
         private CompletableFuture<BucketOwner> fetchPermittingOwner() {
-            return refreshOwner().thenApply(this::requirePermittingOwner);
-        }
-
-        private BucketOwner requirePermittingOwner(BucketOwner owner) {
-            if (!allowsChanges(owner)) {
-                containerRefused = true;
-                throw createRefusal(owner);
-            }
-            return owner;
+            return refreshOwner().thenApply(owner -> {
+                if (!allowsChanges(owner)) {
+                    containerRefused = true;
+                    throw createRefusal(owner);
+                }
+                return owner;
+            });
         }
 
         /** A container whose epoch predates a restore is empty, so every object would be an orphan to it. */

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A Kafka offset from before a restore, after all events of its numbering have expired. Each append has 6 events. */
-class RestoredOffsetTest {
+class ExpiredNumberingTest {
     private static final String STREAM_NAME = "fleet";
     private static final String POSITION_DESCRIPTION = "the position of an expired offset";
 
