@@ -292,8 +292,19 @@ public record Topic(
         int prefixIndex = prefixTopics.indexOf(prefixTopic);
         return listSharedPartitions(KeyRange.ofPrefix(prefixTopic.keyPrefix())).contains(partition)
                 && expiredEnds.stream()
-                        .noneMatch(end ->
-                                end.prefixIndex == prefixIndex && end.partition == partition && end.endOffset > offset);
+                        .noneMatch(end -> end.prefixIndex == prefixIndex
+                                && end.partition == partition
+                                && followsOffset(end.endOffset, offset));
+    }
+
+    /** A restore renumbers the latest events, so the offsets of a later numbering are compared by their counts of events. */
+    private boolean followsOffset(long endOffset, long offset) {
+        Numbering endNumbering = findNumberingOf(endOffset);
+        Numbering numbering = findNumberingOf(offset);
+        return endOffset > offset
+                && (endNumbering == null
+                        || numbering == null
+                        || endOffset - endNumbering.originOffset > offset - numbering.originOffset);
     }
 
     /** An end never moves back. */
