@@ -8,6 +8,9 @@ The other stores kept its load until the outage ended.
 
 **Fix.** The report does not count once the cluster has opened and every store's requests fail. Ignoring it in every open cluster would have left a store with wrong settings to probation alone.
 
-**Test.** `PartialBucketAccessTest.nodeThatHasNeverReachedTheBucketReceivesContainersOnlyIfNoOtherReachesIt`.
+**That caused a regression**, which a model tester of the start-up comparison found. If two nodes of three had wrong credentials, an outage of the third moved containers to both, and probation takes at most half of the stores.
+The report now counts again unless fewer than half of the stores make it.
+
+**Tests.** `PartialBucketAccessTest.nodeThatHasNeverReachedTheBucketReceivesContainersOnlyIfNoOtherReachesIt` and `outageMovesNoContainerToAMajorityThatHasNeverReachedTheBucket`.
 
 **Cost.** A store that still fails after the outage has containers until probation moves them.

@@ -38,7 +38,10 @@ final class BucketlessStores {
     /** The stores that have blocked the opening of the cluster, until it opens. */
     private final Set<Integer> blockingIds = new TreeSet<>();
 
-    /** Whether the cluster is open and the requests of every store fail. One that has never reached the bucket is then no worse. */
+    /**
+     * Whether the cluster is open and the requests of every store fail. One that has never reached the bucket is then no worse, provided
+     * that probation can empty all such stores if they still fail after the outage.
+     */
     private boolean outageAfterOpening;
 
     /** Returns whether balancing may move a container to the store. */
@@ -76,7 +79,9 @@ final class BucketlessStores {
                 .map(session -> session.heartbeat.fence())
                 .toList();
         boolean open = reports.stream().anyMatch(report -> report.clusterPhase() == Phase.EXTENDED);
-        outageAfterOpening = open && stores.values().stream().allMatch(BucketlessStores::isBucketFailing);
+        outageAfterOpening = open
+                && stores.values().stream().allMatch(BucketlessStores::isBucketFailing)
+                && 2 * reports.stream().filter(FenceReport::bucketUnreachable).count() < stores.size();
         Set<Integer> currentBlockingIds = open ? Set.of() : selectIds(stores, session -> blocksOpening(view, session));
         if (open) {
             blockingIds.clear();
