@@ -9,8 +9,8 @@
 **Fix.** `ContainerFence` restarts the timer at each answered request with which an attempt gets further than all earlier ones.
 
 **That was not enough**, as a model tester of the fixes for lost data showed on real processes. The first test delayed neither uploads nor "not found". `BucketGuard` had its own fixed 10 s for its first
-reading of the owner records, and a container counted such a reading as one request. Now each answered read counts for the container, whose check omits the probe of conditional writes: every fence record
-and manifest still passes that. The guard reports an outage only if no read was ever answered. Restarting its timer at each read was tried first, and failed, since the probe is three requests.
+reading of the owner records, and a container counted such a reading as one request. Now each answered read counts for the container, whose comparison omits the probe of conditional writes, which [follows it](read-only-nodes-block-tiering.md).
+Until all containers have compared, the guard reports an outage only if no read was ever answered. Restarting its timer at each read was tried first, and failed, since the probe is three requests.
 
 **Rejected.** Restarting it at every answer. A comparison that repeats its first request and always fails at a later one would never time out.
 

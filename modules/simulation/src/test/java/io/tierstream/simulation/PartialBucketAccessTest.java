@@ -3,11 +3,17 @@ package io.tierstream.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
 import io.tierstream.protocol.message.ControllerMessage.ClusterStatus;
 import io.tierstream.protocol.model.ClusterView.Ownership;
 import io.tierstream.protocol.model.ContainerStatus;
+import io.tierstream.protocol.model.ErrorCode;
 import io.tierstream.protocol.model.Problem;
 import io.tierstream.protocol.model.ProblemCode;
+import io.tierstream.protocol.model.TierstreamException;
+import io.tierstream.protocolserver.runtime.ForwardingObjectStore;
+import io.tierstream.protocolserver.runtime.ObjectRange;
+import io.tierstream.protocolserver.runtime.ObjectStore;
 import io.tierstream.simulation.cluster.ClusterConfig;
 import io.tierstream.simulation.cluster.SimulatedCluster;
 import io.tierstream.simulation.cluster.SimulatedNode;
@@ -15,7 +21,9 @@ import io.tierstream.testkit.ExpectedFailure;
 import io.tierstream.testkit.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,6 +132,35 @@ class PartialBucketAccessTest {
     }
 
     @Test
+    void outageMovesNoContainerToAMajorityThatHasNeverReachedTheBucket() {
+        scenario.stopCluster();
+        for (int nodeId : List.of(2, 3)) {
+            bucket.blockClient(ClusterConfig.getAddress(nodeId), Duration.ofMillis(10));
+        }
+        assertClusterStartsInTime();
+        tierRound();
+
+        scenario.setObjectStoreOutage(true);
+        scenario.world.runFor(Duration.ofSeconds(120));
+
+        assertThat(fetchOwnerIds()).containsOnly(1);
+    }
+
+    @Test
+    void restartedClusterTiersIfTwoNodesOfThreeCanOnlyReadTheBucket() {
+        scenario.stopCluster();
+        for (SimulatedNode node : cluster.getNodes().subList(1, 3)) {
+            node.setObjectStoreFactory(process -> new ReadOnlyStore(bucket.createClient(process)));
+        }
+
+        assertClusterStartsInTime();
+        scenario.world.runFor(MAX_START_TIME);
+
+        assertThat(fetchOwnerIds()).containsOnly(1);
+        tierRound();
+    }
+
+    @Test
     void readOfALostChunkFailsIfOneNodeOfThreeReachesTheBucket() {
         tierRounds();
         var _ = bucket.removeObjects(key -> key.startsWith("data/"));
@@ -189,5 +226,42 @@ class PartialBucketAccessTest {
 
     private ClusterStatus fetchStatus() {
         return scenario.awaitResult(scenario.getAdmin().getClusterStatus());
+    }
+
+    private static final class ReadOnlyStore extends ForwardingObjectStore {
+        ReadOnlyStore(ObjectStore delegate) {
+            super(delegate);
+        }
+
+        @Override
+        public CompletableFuture<Void> putObject(String key, ByteBuf content) {
+            content.release();
+            return denyRequest();
+        }
+
+        @Override
+        public CompletableFuture<Boolean> createObject(String key, ByteBuf content) {
+            content.release();
+            return denyRequest();
+        }
+
+        @Override
+        public CompletableFuture<Void> composeObject(String key, List<ObjectRange> ranges, byte[] suffix) {
+            return denyRequest();
+        }
+
+        @Override
+        public CompletableFuture<Void> abortUploads(Predicate<String> keyFilter) {
+            return denyRequest();
+        }
+
+        @Override
+        public CompletableFuture<List<String>> deleteObjects(List<String> keys) {
+            return denyRequest();
+        }
+
+        private static <T> CompletableFuture<T> denyRequest() {
+            return CompletableFuture.failedFuture(new TierstreamException(ErrorCode.UNAVAILABLE, "access denied"));
+        }
     }
 }

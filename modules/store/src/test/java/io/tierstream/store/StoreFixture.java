@@ -157,6 +157,11 @@ abstract class StoreFixture {
         }
 
         @Override
+        public CompletableFuture<Void> checkWrites() {
+            return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
         public CompletableFuture<Void> claimBucket() {
             return CompletableFuture.completedFuture(null);
         }

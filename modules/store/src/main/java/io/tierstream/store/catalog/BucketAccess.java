@@ -15,6 +15,9 @@ public interface BucketAccess {
      */
     CompletableFuture<Void> checkOwner(long ownerEpoch, Runnable answerListener);
 
+    /** Fails unless this process has shown that the service accepts its requests to write, and honours their conditions. */
+    CompletableFuture<Void> checkWrites();
+
     /**
      * Makes this cluster the owner of the bucket, if that has neither an owner nor a history. Fails unless it has had an owner,
      * of any cluster, afterwards. Only a cluster that has never used a bucket may call it.

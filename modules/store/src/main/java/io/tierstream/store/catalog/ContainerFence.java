@@ -44,6 +44,7 @@ final class ContainerFence implements UploadFence {
     private static final int TAKEOVER_INTERVAL_COUNT = 3;
 
     private final CatalogContext context;
+    private final BucketAccess access;
     private final ObjectStore objectStore;
     private final FenceRegistry registry;
     private final BucketClaimer claimer;
@@ -72,6 +73,7 @@ final class ContainerFence implements UploadFence {
     /** Must precede this owner's first record. */
     ContainerFence(CatalogContext context, BucketAccess access, ObjectStore objectStore) {
         this.context = context;
+        this.access = access;
         this.objectStore = objectStore;
         this.registry = access.getFenceRegistry();
         this.logInherited = context.getState().getRecordCount() > 0;
@@ -241,9 +243,12 @@ final class ContainerFence implements UploadFence {
                 .thenCompose(_ -> first.verifyRecords())
                 .thenCompose(lastSequence -> verifyExtraBuckets().thenApply(_ -> lastSequence))
                 .thenCompose(lastSequence -> {
-                    // The chunks show no rollback, so serving does not wait for them.
+                    // Writes and chunks show no rollback, so serving does not wait for them.
                     recordAnswer(phase == Phase.UNCHECKED ? Phase.COMPARED : phase);
-                    return first.requireNewestChunks().thenApply(_ -> lastSequence);
+                    return context.bucket()
+                            .sendRequest(access::checkWrites)
+                            .thenCompose(_ -> first.requireNewestChunks())
+                            .thenApply(_ -> lastSequence);
                 })
                 .whenComplete((_, failure) -> {
                     if (failure == null) {

@@ -134,6 +134,11 @@ public final class BucketGuard implements BucketAccess {
     }
 
     @Override
+    public CompletableFuture<Void> checkWrites() {
+        return probed ? CompletableFuture.completedFuture(null) : refreshOwner().thenAccept(_ -> {});
+    }
+
+    @Override
     public CompletableFuture<Void> claimBucket() {
         return refreshOwner()
                 .thenCompose(_ -> isUnused(HISTORY_PREFIXES, false))
@@ -152,9 +157,11 @@ public final class BucketGuard implements BucketAccess {
                 });
     }
 
-    /** Once the bucket has answered, only the containers' comparisons tell an outage from a slow bucket. */
+    /** The report of an outage ends the wait for the comparisons. Until those have ended, a bucket that has answered may only be slow. */
     public FenceReport createFenceReport(@Nullable ClusterView view) {
-        return fenceRegistry.createReport(view, !readAnswered && !startingUp);
+        boolean maybeSlow =
+                readAnswered && !fenceRegistry.getAwaitedComparison().isEmpty();
+        return fenceRegistry.createReport(view, firstCheckPending && !startingUp && !maybeSlow);
     }
 
     @Override
