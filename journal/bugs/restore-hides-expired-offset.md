@@ -10,7 +10,7 @@
 events, and an old offset with a lower count is refused. A prefix topic still continues if only other keys' events have expired. No stored field is needed.
 
 **Still open.** The bound omits the ancestors of the restored segments. If a partition had split or merged before the restore, a consumer can skip as many expired events as those had,
-without an error. It can also skip as many as it had read of the events that the restore lost. The first needs each partition's count of those ancestors, stored by the restore, which is a format change.
+without an error. It can also skip as many as it had read of the events that the restore lost. A second restore, or a change of the partitions' boundaries, also makes such ancestors, as a later tester showed. Counting them needs a count for each partition, stored by the restore, which is a format change.
 
 **Rejected.** Refusing every offset of an expired numbering. A group that had read everything would reset to the end, and [skip retained records](prefix-group-expires-behind-gap.md).
 

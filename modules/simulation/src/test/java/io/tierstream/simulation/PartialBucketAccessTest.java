@@ -141,7 +141,7 @@ class PartialBucketAccessTest {
         tierRound();
 
         scenario.setObjectStoreOutage(true);
-        scenario.world.runFor(Duration.ofSeconds(120));
+        scenario.world.runFor(Duration.ofMinutes(2));
 
         assertThat(fetchOwnerIds()).containsOnly(1);
     }
