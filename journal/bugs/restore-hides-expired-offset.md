@@ -15,6 +15,7 @@ without an error. It can also skip as many as it had read of the events that the
 **Rejected.** Refusing every offset of an expired numbering. A group that had read everything would reset to the end, and [skip retained records](prefix-group-expires-behind-gap.md).
 
 **A regression**, found by a model tester of that fix. A group of a prefix topic whose last record was renumbered got the error although it had read everything, and by default then skipped retained records.
-The stored end of the prefix's expired records was in the new numbering, and so above every old offset. The two are now compared by their counts, which has the same limit as the bound above.
+The stored end of the prefix's expired records was in the new numbering, and so above every old offset. The two are now compared by their counts, which has the same limit as the bound above:
+a third tester showed that a prefix consumer which had read lost events now skips up to as many expired records.
 
 **Tests.** `ExpiredEndTest` and `ExpiredNumberingTest`, whose `refusesAnExpiredOffsetOfAStreamThatHasScaledBeforeTheRestore` is expected to fail.

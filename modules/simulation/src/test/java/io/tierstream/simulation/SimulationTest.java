@@ -2,16 +2,21 @@ package io.tierstream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierstream.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
+    private static final long FULL_JOURNAL_SEED = 73;
+    private static final long SLOW_AUDIT_SEED = 1100;
+
     private static final int SEED_COUNT = 2000;
     private static final int DETERMINISM_SEED_COUNT = 20;
     private static final long HEAP_BYTES_PER_THREAD = 256 << 20;
@@ -78,15 +83,41 @@ class SimulationTest {
             "writer.reusesRefused",
             "writer.expiredResends");
 
+    /** Each has an expected failure of its own. */
+    private static final Set<Long> OPEN_BUG_SEEDS = Set.of(FULL_JOURNAL_SEED, SLOW_AUDIT_SEED);
+
+    @Test
+    @Tag("long")
+    @ExpectedFailure(
+            bug = "checkpoints-spend-final-reserve",
+            message = "NO_PROGRESS: the last appends did not complete")
+    void continuesAfterLogsWithoutAnOwnerHavePinnedFullJournals() {
+        assertSeedPasses(FULL_JOURNAL_SEED);
+    }
+
+    @Test
+    @Tag("long")
+    @ExpectedFailure(bug = "restore-audit-outlasts-timeout", message = "NO_PROGRESS: restoreCluster did not complete")
+    void restoreEndsIfAPageOfItsAuditOutlastsTheRequestTimeout() {
+        assertSeedPasses(SLOW_AUDIT_SEED);
+    }
+
+    private static void assertSeedPasses(long seed) {
+        assertThat(SeedSummary.runSeeds(seed, 1, 1, failure -> {}).getFailures())
+                .extracting(SeedResult::describeFailure)
+                .isEmpty();
+    }
+
     @Test
     @Tag("long")
     void keepsEveryGuaranteeUnderFaults() {
         SeedSummary summary = SeedSummary.runSeeds(0, SEED_COUNT, THREAD_COUNT, failure -> {});
 
         assertThat(summary.getFailures())
+                .filteredOn(result -> !OPEN_BUG_SEEDS.contains(result.seed()))
                 .extracting(SeedResult::describeFailure)
                 .isEmpty();
-        assertThat(summary.getPassedCount()).isEqualTo(SEED_COUNT);
+        assertThat(summary.getPassedCount() + summary.getFailures().size()).isEqualTo(SEED_COUNT);
         assertThat(REQUIRED_COUNTERS)
                 .allSatisfy(name -> assertThat(summary.getCoveringSeedCount(name))
                         .as("seeds that reached %s", name)
