@@ -122,6 +122,7 @@ they were measured. The [manual](../README.md#documentation) describes the prese
 - [The load generator at millions of events a second](load-generator.md)
 - [Baseline](baseline.md)
 - [`c039c51c` against `a72a80b2`, the baseline and Kafka](final-comparison.md)
+- [The speed changes against `8798e18f`](speed-comparison.md)
 - [The cost of the safety designs](safety-cost.md)
 - [Faults that the checker found in new safety code](review-findings.md)
 - [The runs of release 0.1.0](runs-0.1.0.md)

@@ -83,8 +83,9 @@ them, and continues with the next generation. A started segment still subscribes
 
 In the first run, a pass waited for the object store once instead of once in each generation, and all 71 prefetched slices were used. In the second, 1.08 bytes were fetched per stored byte.
 
-**The second run shows no gain, so 1 GB/s is not established.** It was neither traced nor alternated. Its passes became faster with time and the nodes and the generator used 7 of the 11 cores, so compilation
+**The second run shows no gain.** It was neither traced nor alternated. Its passes became faster with time and the nodes and the generator used 7 of the 11 cores, so compilation
 and CPU may be the limit there; that is a guess. Two attempts to alternate at that rate completed one pass each, on saturated cores, and show nothing.
+[On a quiet 32-core machine](speed-comparison.md#replay-and-failover-against-a72a80b2), two later runs read 1.30 and 1.24 GB/s, against 1.05 on `a72a80b2`.
 
 ## The generator during a replay
 

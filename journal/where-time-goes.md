@@ -259,3 +259,39 @@ by 11 ms. So these runs show neither a gain nor a loss of latency, and a cost of
 
 What stands in the way is the network and the hosts: one bare round trip has a p99 of 28 to 55 ms, and an append needs two. The rule of 2.5 round trips allows 111, 102 and 83 ms, which is missed too.
 The median generator is within it in two runs of three.
+
+## After the speed changes
+
+[The comparison](speed-comparison.md) has all runs on the EPYC machines. These are its first at the full rate, of `e5dbe013`, and its run with TLS and without steal, of `0e368d47`.
+The Xeon's are all its runs of `aacbbcb7`: two of 60 s, and one of 30 s with TLS. They did not alternate with an earlier build.
+
+| | EPYC, 2,000,000/s | EPYC, 1,800,000/s with TLS | Xeon, 2,000,000/s | Xeon, 1,800,000/s with TLS |
+| --- | --- | --- | --- | --- |
+| Append: median; p99; worst window's p99, in ms | 10.4; 22; 25 | 12.3; 42; 60 | 9.3, 9.6; 14.8, 15.5; 18.9, 16.6 | 9.8; 17.2; 21 |
+| CPU for each event; the limit is 7 µs, and 7.4 with TLS | 11.6 µs | 13.6 | 8.8, 9.3 | 10.6 |
+| `client_queue`, median; p99 | 5.9; 9.0 | 6.4; 16 | 5.8, 5.8; 6.6, 6.7 | 5.6; 6.5 |
+| `container` | 1.2; 4.9 | 1.2; 6.2 | 1.1, 1.2; 3.8, 4.0 | 1.1; 4.3 |
+| `replica` | 1.0; 3.5 | 1.3; 4.7 | 0.7, 0.8; 2.0, 2.4 | 1.1; 3.1 |
+| `sync` | 2.6; 5.1 | 2.7; 5.6 | 2.5, 2.6; 4.1, 4.2 | 2.5; 4.1 |
+| `result` | 1.8; 6.4 | 2.4; 14 | 1.4, 1.5; 3.1, 3.7 | 1.6; 4.3 |
+| Computing, cores | 17.8 | 20.0 | 14.3, 15.1 | 16.1 |
+| Sending: cores in the kernel; packets/s | 5.0; 168,000 | 5.0; 167,000 | 2.8, 2.9; 140,000, 141,000 | 2.9; 142,000 |
+| On disk: busy | 68% | 69% | 62, 66% | 62% |
+| Waiting: cores idle; threads without a core | 7.9; 6.5 | 6.2; 12.8 | 13.7, 12.6; 0.5, 0.9 | 12.0; 1.3 |
+| Loaded containers; the cores of their loops and side threads | 5; 4.6 | 6; 5.7 | 4, 4; 3.3, 3.4 | 4; 4.0 |
+| Tiering | 5.0 | 4.8 | 4.3, 4.6 | 4.1 |
+| Why the last were last | In five of the six worst seconds, the nodes' compilers took 0.2 to 1.3 cores more | The same in the worst second; no second was under 20 ms | Single seconds of up to 41 ms, not traced | Two seconds of 35 and 46 ms, not traced |
+
+**Without TLS, nothing measurable was gained.** The Xeon held the rate before these changes too. With TLS, an event costs 0.4 to 0.7 µs less, and fewer containers are loaded.
+
+What stands in the way of each missed target:
+
+| Target | Obstacle | Measurement |
+| --- | --- | --- |
+| 2,000,000/s on EPYC, with or without TLS | CPU for each event. The rate holds with 12 idle cores, and misses with 6 to 8, where threads wait beside them | The table above |
+| 170,000 events/s for each core there | Tiering takes 2.4 µs, of which 39% are zstd's and 37% the transcoder's. Two rewrites gained at most 3% | [Transcoding](transcoding.md) |
+| Dispatch in every phase | Surges reach the shared replicas and disk before they are restrained | [Interference](interference.md#where-dispatch-waits) |
+| Twelve nodes on one machine | `sync` has a p99 of 116 to 465 ms while the load spreads to all twelve. Which causes which is unknown | [The runs](speed-comparison.md#twelve-nodes-at-800000-eventss) |
+| 24 servers | One bare round trip exceeds the target | The previous section |
+| A change of the values' shape | One or two seconds, with plain values in flight and deoptimized code | [Shape changes](shape-changes.md) |
+| The object writes and failover CPU of `a72a80b2` | Fence records; and three times the wake-ups of the journal's loops, which come with a third less latency | [Fences](fence-chain.md), [the comparison](final-comparison.md#what-got-worse) |
